@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect every node in a scrape job named "tidegate", and one cluster
-# in that job. docs/operations.md says what to do about each alert.
+# in that job. docs/guides/monitoring.md says what to do about each alert.
 groups:
   - name: tidegate
     rules:
@@ -61,6 +61,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is low on memory or disk space."
 
+      - alert: TidegateDiskStalled
+        expr: tidegate_disk_stalled == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not complete a flush, so the node commits nothing."
+
+      - alert: TidegateSlowLink
+        expr: tidegate_peer_round_trip_seconds > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Round trips from {{ $labels.instance }} to {{ $labels.peer }} take {{ $value | humanizeDuration }}."
+
       - alert: TidegateWatermarkLag
         expr: tidegate_watermark_lag_seconds > 1
         for: 2m
@@ -78,8 +92,8 @@ groups:
       - alert: TidegateRequestFailures
         # The other operations are between nodes, or a client's background requests.
         expr: >
-          sum(rate(tidegate_request_errors_total{operation=~"Search|BatchSearch|Get|Count|Scan|GetCollection|ListCollections|Write|CreateCollection|DeleteCollection|CommitRestore|RebuildIndex",code=~"NOT_READY|OVERLOADED|UNAVAILABLE|OUTCOME_UNKNOWN"}[5m]))
-          / sum(rate(tidegate_request_duration_seconds_count{operation=~"Search|BatchSearch|Get|Count|Scan|GetCollection|ListCollections|Write|CreateCollection|DeleteCollection|CommitRestore|RebuildIndex"}[5m])) > 0.001
+          sum(rate(tidegate_request_errors_total{operation=~"Search|BatchSearch|Get|Count|Scan|GetCollection|ListCollections|Write|CreateCollection|UpdateCollection|DeleteCollection|SetAlias|DeleteAlias|CommitRestore|RebuildIndex|CreateKey|DeleteKey|ListKeys",code=~"NOT_READY|OVERLOADED|UNAVAILABLE|OUTCOME_UNKNOWN"}[5m]))
+          / sum(rate(tidegate_request_duration_seconds_count{operation=~"Search|BatchSearch|Get|Count|Scan|GetCollection|ListCollections|Write|CreateCollection|UpdateCollection|DeleteCollection|SetAlias|DeleteAlias|CommitRestore|RebuildIndex|CreateKey|DeleteKey|ListKeys"}[5m])) > 0.001
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -91,3 +105,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Sampled recall of {{ $labels.collection }} on {{ $labels.instance }} is {{ $value }}."
+
+      - alert: TidegateLogOutputBlocked
+        expr: rate(tidegate_dropped_log_lines_total[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines, because nothing reads its standard error."

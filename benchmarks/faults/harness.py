@@ -23,7 +23,6 @@ Json = dict[str, Any]
 T = TypeVar("T")
 
 BENCH_COLLECTION = "tidegate-bench"
-REQUEST_TIMEOUT_SECONDS = 5
 WAIT_TIMEOUT_SECONDS = 600
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -51,12 +50,14 @@ def get_rates(arguments: argparse.Namespace) -> tuple[float, float]:
     return arguments.search_rate, arguments.write_rate or arguments.search_rate / 5
 
 
-def send_request(url: str, method: str = "GET", body: Json | None = None) -> tuple[int, str]:
+def send_request(
+    url: str, method: str = "GET", body: Json | None = None, timeout_seconds: float = 5
+) -> tuple[int, str]:
     """Return the HTTP status and text of the response, or (0, "") if there is none."""
     data = None if body is None else json.dumps(body).encode()
     request = urllib.request.Request(url, data, {"Content-Type": "application/json"}, method=method)
     try:
-        with OPENER.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+        with OPENER.open(request, timeout=timeout_seconds) as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as error:
         return error.code, error.read().decode()
@@ -72,6 +73,12 @@ def wait_until(description: str, get_result: Callable[[], T | None]) -> T:
             raise TimeoutError(f"waited {WAIT_TIMEOUT_SECONDS} s for {description}")
         time.sleep(0.02)
     return result
+
+
+def read_cpu_seconds(task: Path) -> float:
+    """Return the CPU time of the process or thread whose directory in /proc is `task`."""
+    fields = (task / "stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 class Node:
@@ -103,10 +110,10 @@ class Node:
         if status != 200:
             raise RuntimeError(f"{self.id} refused faults {faults}: {status} {text}")
 
-    def kill(self) -> None:
+    def kill(self, signal_number: int = signal.SIGKILL) -> None:
         if self.pid is not None:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self.pid, signal.SIGKILL)
+                os.kill(self.pid, signal_number)
 
     def wait_for_exit(self) -> None:
         if self.process:
@@ -125,7 +132,13 @@ class Node:
 class Cluster:
     """A loaded cluster that accepts injected faults. Use it in a `with` statement."""
 
-    def __init__(self, arguments: argparse.Namespace, serve_flags: Sequence[object] = ()) -> None:
+    def __init__(
+        self,
+        arguments: argparse.Namespace,
+        serve_flags: Sequence[object] = (),
+        bench_flags: Sequence[object] = (),
+    ) -> None:
+        self.bench_flags = bench_flags
         self.arguments = arguments
         self.serve_flags = serve_flags
         self.nodes: list[Node] = []
@@ -183,6 +196,7 @@ class Cluster:
             ",".join(node.url for node in nodes),
         ]
         command += ["--rows", arguments.rows, "--duration", duration or arguments.duration]
+        command += self.bench_flags
         command += ["--search-rate", search_rate, "--write-rate", write_rate, *flags]
         process = self.start_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         return Bench(process, arguments.reports)

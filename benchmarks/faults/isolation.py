@@ -4,12 +4,14 @@
 Give half of the node's passing rate, and `--replicas 1`. `--protocol grpc` needs the Python client.
 """
 
+import argparse
 import array
 import contextlib
 import functools
 import http.client
 import importlib
 import json
+import os
 import random
 import threading
 from collections import Counter
@@ -17,10 +19,10 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
+from cpu_limits import emulate_quota, enter_mount_namespace, occupy_core, run_in_process
 from harness import Cluster, Json, create_parser, print_table, send_request, summarize_report
 from overload import pin_nodes
 
-CLIENT_COUNT = 32
 MAX_ERROR_BYTES = 4096
 # The dimension, the row count, the bytes of text in a row and the rows in a write.
 COLLECTIONS = {
@@ -56,6 +58,7 @@ def create_cases() -> dict[str, tuple[str, Json]]:
     updates = [{"id": row_id, "attributes": {"edited": True}} for row_id in ids]
     return {
         "exact-batch": ("many/search/batch", {"searches": [search | {"exact": True}] * 256}),
+        "small-k-batch": ("many/search/batch", {"searches": [search] * 256}),
         "large-k-batch": ("many/search/batch", {"searches": [search | {"k": 1000}] * 256}),
         "long-filter": ("many/search", search | {"filter": no_match}),
         "long-list": ("many/count", {"filter": {"number": {"$nin": list(range(10_000))}}}),
@@ -134,23 +137,54 @@ def load_collections(url: str) -> None:
 
 
 @contextlib.contextmanager
-def repeat_request(send: Callable[[], int]) -> Iterator[list[int]]:
+def repeat_request(
+    send: Callable[[], int], client_count: int, pause_seconds: float = 0
+) -> Iterator[list[int]]:
     """Send the request from every client until the block ends, and collect the statuses."""
     statuses: list[int] = []
     is_stopped = threading.Event()
 
     def run_client() -> None:
         status = 200
-        while not is_stopped.wait(0 if status == 200 else 0.2):
+        while not is_stopped.wait(pause_seconds if status == 200 else 0.2):
             statuses.append(status := send())
 
-    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
-        for _ in range(CLIENT_COUNT):
+    with ThreadPoolExecutor(client_count) as pool:
+        for _ in range(client_count):
             pool.submit(run_client)
         try:
             yield statuses
         finally:
             is_stopped.set()
+
+
+def start_conditions(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    """Pin the nodes, and start what the flags add to every case."""
+    url, enter = cluster.nodes[0].url, cluster.cleanup.enter_context
+    if arguments.scraped_collections:
+        urls = [
+            f"{url}/v1/collections/empty-{index}" for index in range(arguments.scraped_collections)
+        ]
+        with ThreadPoolExecutor(arguments.clients) as pool:
+            list(
+                pool.map(
+                    functools.partial(
+                        send_request, method="PUT", body={"dimension": 2, "metric": "l2"}
+                    ),
+                    urls,
+                )
+            )
+        enter(repeat_request(lambda: send_request(f"{url}/metrics")[0], 1, 1))
+    if arguments.rebuild:
+        rebuild_url = f"{url}/v1/collections/many/rebuild"
+        enter(repeat_request(lambda: send_request(rebuild_url, "POST", {})[0], 1, 1))
+    if arguments.busy_loops:
+        for core in sorted(os.sched_getaffinity(0))[: arguments.node_cores]:
+            enter(run_in_process(occupy_core, core))
+    pin_nodes(cluster, arguments.node_cores)
+    for node in cluster.nodes:
+        if arguments.cpu_quota and node.pid:
+            enter(emulate_quota(node.pid, arguments.cpu_quota))
 
 
 def main() -> None:
@@ -161,19 +195,26 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=cases, default=list(cases))
     parser.add_argument("--protocol", choices=PROTOCOLS, default="http", help="of costly requests")
     parser.add_argument("--shards", type=int, default=1, help="shards in the cluster")
+    parser.add_argument("--clients", type=int, default=32, help="senders of costly requests")
+    parser.add_argument("--cpu-quota", type=float, help="emulated quota of each node; needs root")
+    parser.add_argument("--busy-loops", action="store_true", help="run one on each node core")
+    parser.add_argument("--rebuild", action="store_true", help="keep rebuilding another index")
+    parser.add_argument("--scraped-collections", type=int, help="add so many, and scrape /metrics")
     arguments = parser.parse_args()
+    if arguments.cpu_quota:
+        enter_mount_namespace()
     flags = ["--threads", arguments.node_cores, "--shards", arguments.shards]
     with Cluster(arguments, flags) as cluster:
         url = cluster.nodes[0].url
         load_collections(url)
-        pin_nodes(cluster, arguments.node_cores)
+        start_conditions(cluster, arguments)
         report = cluster.start_bench(cluster.nodes).finish("none")
         rows = [{"case": "none", **summarize_report(report), "statuses": {}}]
         for name in arguments.cases:
             send = PROTOCOLS[arguments.protocol](url, *cases[name])
             bench = cluster.start_bench(cluster.nodes)
             bench.wait_for_measurement()
-            with repeat_request(send) as statuses:
+            with repeat_request(send, arguments.clients) as statuses:
                 bench.wait_for_line("measurement finished")
             summary = summarize_report(bench.finish(name))
             rows.append({"case": name, **summary, "statuses": dict(Counter(statuses))})

@@ -1,4 +1,4 @@
-"""Draw the plots of docs/benchmarks.md from reports of `tidegate bench --json`.
+"""Draw latency plots from reports of `tidegate bench --json`.
 
 Needs matplotlib. `load` takes one report for each rate; `lag` takes one for each client.
 """

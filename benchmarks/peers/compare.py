@@ -36,7 +36,7 @@ QUERY_COUNT = 3000
 INSERT_COUNT = 10_000
 REPOSITORY = Path(__file__).resolve().parents[2]
 LIBRARY_NAMES = ["hnswlib", "faiss", "qdrant"]
-INDEX_NAMES = ["partitioned", "graph"]
+INDEX_NAMES = ["partitioned"]
 
 
 @dataclass(frozen=True)
@@ -177,7 +177,7 @@ def measure_libraries(args: argparse.Namespace, cache_root: Path) -> list[Result
 def measure_tidegate(index_name: str, args: argparse.Namespace) -> Result:
     """Run the index benchmark of the Rust workspace."""
     command = ["cargo", "run", "--quiet", "--release", "-p", "tidegate-index"]
-    command += ["--example", "index_benchmark", "--", "--index", index_name]
+    command += ["--example", "index_benchmark", "--"]
     command += ["--data", str(args.data_directory.resolve()), "--repeats", str(args.repeats)]
     output = subprocess.check_output(command, cwd=REPOSITORY, text=True)
     records = [json.loads(line) for line in output.splitlines() if line.startswith("{")]

@@ -14,7 +14,10 @@ cluster_pid=$!
 trap 'kill $cluster_pid; wait $cluster_pid; rm -rf "$directory"' EXIT
 
 url=http://127.0.0.1:${BASE_PORT:-7420}
-curl --silent --fail --retry 30 --retry-delay 1 --retry-all-errors --output /dev/null "$url/readyz"
+until [ -e "$directory/cluster.json" ]; do
+    kill -0 $cluster_pid
+    sleep 0.1
+done
 for load in ${LOADS:-37500,30000}; do
     "${GENERATOR:-$binary}" bench --url "$url" --cluster-file "$directory/cluster.json" --reuse \
         --search-rate "${load%,*}" --write-rate "${load#*,}" --json "$@"

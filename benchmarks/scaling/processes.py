@@ -32,7 +32,7 @@ def kill_process(pid_file: Path) -> None:
 
 def clear_machine(directory: Path) -> None:
     """Kill the processes of an earlier run in `directory`, and delete its files."""
-    for name in ("driver.pid", "server.pid", "monitor.pid"):
+    for name in ("server.pid", "monitor.pid"):
         if (directory / "public" / name).exists():
             kill_process(directory / "public" / name)
     for name in ("public", "data"):

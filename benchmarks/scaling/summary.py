@@ -10,7 +10,9 @@ from monitor import SAMPLES_FILE_NAME, compute_use
 
 Json = dict[str, Any]
 
-MAX_SAMPLED_MACHINES = 40
+MAX_SAMPLED_MACHINES = 100
+# A longer measurement is printed by window.
+MAX_LISTED_SECONDS = 60
 
 
 def collect_use(machines: list[Machine], start: float, end: float) -> dict[str, list[Json]]:
@@ -35,6 +37,13 @@ def collect_use(machines: list[Machine], start: float, end: float) -> dict[str, 
 
 
 def format_report(name: str, report: Json) -> str:
+    counts = sorted(count / report["duration_seconds"] for count in report["served_by"].values())
+
+    def format_values(key: str, rows: list[Json]) -> str:
+        return f"  {key}: " + " ".join(f"{row[key]:.0f}" for row in rows)
+
+    keys = ("search_p99_ms", "write_p99_ms", "send_delay_max_ms", "failed_requests")
+    rows = report["series" if report["duration_seconds"] <= MAX_LISTED_SECONDS else "windows"]
     lines = [
         (
             f"{name}: passed={report['passed']} violations={report['promise_violations']} "
@@ -42,10 +51,11 @@ def format_report(name: str, report: Json) -> str:
             f"p50={report['search_p50_ms']:.1f}/{report['write_p50_ms']:.1f} "
             f"p99={report['search_p99_ms']:.1f}/{report['write_p99_ms']:.1f} "
             f"recall={report['recall_at_10'] or 0:.3f} failures={report['failures']} "
-            f"retries={report['retries']} hedges={report['hedges']} nodes={report['serving_node_count']}"
+            f"retries={report['retries']} hedges={report['hedges']} nodes={len(counts)}"
         ),
-        "  search p99: " + " ".join(f"{row['search_p99_ms']:.0f}" for row in report["series"]),
-        "  write p99: " + " ".join(f"{row['write_p99_ms']:.0f}" for row in report["series"]),
+        *(format_values(key, rows) for key in keys),
+        f"  causes: {report['causes']}",
+        f"  searches/s of a node: {counts[0]:.0f}, {statistics.median(counts):.0f}, {counts[-1]:.0f}",
         "  search p99 by load machine: " + " ".join(f"{p:.0f}" for p in report["part_p99_ms"]),
         *report["part_errors"][:3],
         *report["violation_examples"][:3],

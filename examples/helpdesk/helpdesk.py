@@ -1,21 +1,35 @@
 """A help desk in which an agent saves, edits and deletes notes and searches for similar tickets.
 
+Each sentence of a ticket is one row. A search ranks the rows by meaning and by words, so that it
+finds an order number too, and returns the best row of each ticket.
+
 Each command is a new process, like a request to a new web server. The session token is kept in a
-file, as a web application would keep it in a cookie.
+file, as a web application would keep it in its session store.
 """
 
 import argparse
 import fcntl
 import json
+import re
 import sys
 from pathlib import Path
+from typing import Any
 
 from embedding import DIMENSION, Embedder
 
 import tidegate
 
-COLLECTION = "helpdesk-tickets"
+COLLECTION = "helpdesk-sentences"
 TICKETS_PATH = Path(__file__).with_name("tickets.jsonl")
+
+
+def split_ticket(id: str, text: str, team: str) -> dict[str, dict[str, Any]]:
+    """Return the attributes of a ticket's rows, by row id."""
+    sentences = re.split(r"(?<=[.?!])\s+", text.strip())
+    return {
+        f"{id}#{index}": {"ticket": id, "team": team, "text": sentence}
+        for index, sentence in enumerate(sentences)
+    }
 
 
 class HelpDesk:
@@ -28,36 +42,55 @@ class HelpDesk:
     def load_tickets(self) -> None:
         """Create the collection and add the sample tickets."""
         tickets = [json.loads(line) for line in TICKETS_PATH.read_text().splitlines()]
-        ids = [ticket.pop("id") for ticket in tickets]
-        vectors = self._embedder.embed_texts([ticket["text"] for ticket in tickets])
-        self._session.create_collection(COLLECTION, DIMENSION)
-        self._session.bulk_load(COLLECTION, ids, vectors, tickets)
-        print(f"loaded {len(ids)} tickets")
+        rows = {id: row for ticket in tickets for id, row in split_ticket(**ticket).items()}
+        vectors = self._embedder.embed_texts([row["text"] for row in rows.values()])
+        self._session.create_collection(COLLECTION, DIMENSION, text_attributes=["text"])
+        self._session.bulk_load(COLLECTION, list(rows), vectors, list(rows.values()))
+        print(f"loaded {len(tickets)} tickets")
 
     def save_note(self, id: str, text: str, team: str, node_id: str | None = None) -> None:
-        """Save a new note or replace an existing one."""
-        vectors, attributes = self._embedder.embed_texts([text]), [{"text": text, "team": team}]
+        """Save a new note or replace all rows of an existing one, atomically."""
+        rows = split_ticket(id, text, team)
         options: tidegate.WriteOptions = {"node_id": node_id} if node_id else {}
-        result = self._session.upsert(COLLECTION, [id], vectors, attributes, **options)
+        result = self._session.write(
+            COLLECTION,
+            delete_filter={"ticket": id},
+            ids=list(rows),
+            vectors=self._embedder.embed_texts([row["text"] for row in rows.values()]),
+            attributes=list(rows.values()),
+            **options,
+        )
         print(f"saved {id} at {result.commit_timestamp}: {text}")
 
     def delete_note(self, id: str) -> None:
         """Delete a note."""
-        print(f"deleted {id} at {self._session.delete(COLLECTION, [id]).commit_timestamp}")
+        result = self._session.delete(COLLECTION, filter={"ticket": id})
+        print(f"deleted {id} at {result.commit_timestamp}")
 
     def search_tickets(
-        self, text: str, k: int, team: str | None = None, node_id: str | None = None
+        self,
+        text: str,
+        k: int,
+        team: str | None = None,
+        node_id: str | None = None,
+        mode: str = "hybrid",
     ) -> list[str]:
         """Print the most similar tickets and return their ids."""
-        [vector] = self._embedder.embed_texts([text])
         options: tidegate.ReadOptions = {"node_id": node_id} if node_id else {}
         result = self._session.search(
-            COLLECTION, vector, k, filter={"team": team} if team else None, **options
+            COLLECTION,
+            None if mode == "text" else self._embedder.embed_texts([text])[0],
+            k,
+            text=None if mode == "vector" else text,
+            filter={"team": team} if team else None,
+            group_by="ticket",
+            include_attributes=["ticket", "text"],
+            **options,
         )
         print(f"{result.served_by} answered {text!r} at watermark {result.watermark}")
         for hit in result.hits:
-            print(f"  {hit.score:.2f}  {hit.id}  {hit.attributes['text']}")
-        return [hit.id for hit in result.hits]
+            print(f"  {hit.score:.2f}  {hit.attributes['ticket']}  {hit.attributes['text']}")
+        return [hit.attributes["ticket"] for hit in result.hits]
 
 
 def run_tour(desk: HelpDesk, client: tidegate.Client) -> None:
@@ -68,13 +101,16 @@ def run_tour(desk: HelpDesk, client: tidegate.Client) -> None:
     billing_query, printer_query = "billed two times for the yearly plan", "printer output is empty"
 
     def check_search(query: str, *, is_note_expected: bool) -> None:
-        if ("T-100" in desk.search_tickets(query, 3, node_id=reader)) != is_note_expected:
+        tickets = desk.search_tickets(query, 3, node_id=reader)
+        if tickets.count("T-100") != is_note_expected:
             sys.exit(f"unexpected hits for {query!r}: is_note_expected is {is_note_expected}")
         print()
 
-    desk.save_note("T-100", "Customer was charged twice for the annual plan", "billing", writer)
+    note = "Customer was charged twice for the annual plan. The second charge is for ORD-88213."
+    desk.save_note("T-100", note, "billing", writer)
     check_search(billing_query, is_note_expected=True)
-    desk.save_note("T-100", "The office printer only produces blank pages", "devices", writer)
+    check_search("any news on 88213?", is_note_expected=True)
+    desk.save_note("T-100", "Office printer only produces blank pages", "devices", writer)
     check_search(billing_query, is_note_expected=False)
     check_search(printer_query, is_note_expected=True)
     desk.delete_note("T-100")
@@ -98,6 +134,7 @@ def parse_arguments() -> argparse.Namespace:
     search = commands.add_parser("search", help="list similar tickets")
     search.add_argument("text")
     search.add_argument("-k", type=int, default=5, help="number of tickets")
+    search.add_argument("--mode", choices=["hybrid", "vector", "text"], default="hybrid")
     search.add_argument("--team", help="only tickets of this team")
     search.add_argument("--node", help="id of the replica to ask, such as r2")
     return parser.parse_args()
@@ -136,7 +173,9 @@ def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
         case "delete":
             desk.delete_note(arguments.id)
         case "search":
-            desk.search_tickets(arguments.text, arguments.k, arguments.team, arguments.node)
+            desk.search_tickets(
+                arguments.text, arguments.k, arguments.team, arguments.node, arguments.mode
+            )
     save_token(token_path, session.get_token(), is_continued=is_continued)
 
 

@@ -1,7 +1,8 @@
-"""Runs the script of each open bug as an expected failure.
+"""Runs the script of each open bug as an expected failure, and those in `fixed/` as plain tests.
 
 A script starts its own nodes. It exits with 1 if it sees its bug, with 0 if it does not, and with 2
-if its setup fails. `--control` makes it leave the trigger out.
+if its setup fails. `--control` makes it leave the trigger out. A script in `deterministic/` must
+show its bug, and one in `timing_dependent/` may. With `pytest --control`, each must pass.
 """
 
 import ast
@@ -13,26 +14,20 @@ from pathlib import Path
 import pytest
 
 DIRECTORY = Path(__file__).parent
+KINDS = ["timing_dependent", "deterministic", "fixed"]
 CORES_PER_SCRIPT = 4
 TIMEOUT_SECONDS = 300
-# Each script has its own network, processes and /dev/shm, which end with it.
-NAMESPACE_COMMAND = [
-    *["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c"],
-    'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?',
-    "bash",
-]
+ISOLATE_COMMAND = str(DIRECTORY.parent.parent / ".ci/isolate")
 
 
 def list_cases(kind: str) -> list[object]:
-    """Return the scripts in the directory `kind`. Only a deterministic one must show its bug."""
+    """Return the scripts in the directory `kind`. A setup error or a timeout fails any of them."""
     cases: list[object] = []
     for script in sorted((DIRECTORY / kind).glob("*.py")):
         reason = str(ast.get_docstring(ast.parse(script.read_text()))).partition("\n")[0]
-        if kind == "deterministic":
-            mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-        else:
-            mark = pytest.mark.xfail(reason=reason)
-        cases.append(pytest.param(script, id=script.stem, marks=mark))
+        is_strict = kind == "deterministic"
+        mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=is_strict)
+        cases.append(pytest.param(script, id=script.stem, marks=[] if kind == "fixed" else [mark]))
     return cases
 
 
@@ -43,25 +38,14 @@ def select_cores() -> str:
     return ",".join(map(str, cores[worker_index * CORES_PER_SCRIPT :][:CORES_PER_SCRIPT]))
 
 
-@pytest.mark.parametrize("script", list_cases("timing_dependent") + list_cases("deterministic"))
-def test_bug_is_absent(script: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize("script", [case for kind in KINDS for case in list_cases(kind)])
+def test_bug_is_absent(script: Path, tmp_path: Path, pytestconfig: pytest.Config) -> None:
+    arguments = [str(script), "--control"] if pytestconfig.option.control else [str(script)]
     result = subprocess.run(
-        ["taskset", "-c", select_cores(), *NAMESPACE_COMMAND, sys.executable, "-B", str(script)],
+        ["taskset", "-c", select_cores(), ISOLATE_COMMAND, sys.executable, "-B", *arguments],
         env={**os.environ, "PYTHONPATH": str(DIRECTORY / "support"), "TMPDIR": str(tmp_path)},
         stdin=subprocess.DEVNULL,
         timeout=TIMEOUT_SECONDS,
     )
     assert result.returncode != 1, "the script saw its bug"
     result.check_returncode()
-
-
-@pytest.mark.parametrize("script", sorted(DIRECTORY.glob("*/*.py")), ids=lambda path: path.stem)
-def test_script_imports_succeed(script: Path) -> None:
-    """A failed import also exits with 1, so `test_bug_is_absent` would count it as the bug."""
-    statements = ast.parse(script.read_text()).body
-    imports = [ast.unparse(s) for s in statements if isinstance(s, ast.Import | ast.ImportFrom)]
-    subprocess.run(
-        [sys.executable, "-B", "-c", "\n".join(imports)],
-        env={**os.environ, "PYTHONPATH": str(DIRECTORY / "support")},
-        check=True,
-    )

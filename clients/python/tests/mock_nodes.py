@@ -17,17 +17,13 @@ URLS = [f"http://node{index}.invalid" for index in range(4)]
 
 @dataclass
 class Node:
-    """A node of release 0.1.0, which reports its cluster only in its status."""
-
     node_id: str
     cluster_id: int
     members: dict[str, str]
     writes: list[messages.WriteRequest] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     """The error codes of the next requests."""
-    max_cluster_version: int = 0
-    cluster_version: int = 0
-    """The default is `max_cluster_version`."""
+    max_cluster_version: int = 3
     leader_id: str = ""
     """The default is the first member."""
     watermark: int = 0
@@ -46,6 +42,8 @@ class Node:
             leader_id=self.leader_id or min(self.members),
             is_ready=self.is_ready,
             watermark=self.watermark,
+            cluster_id=self.cluster_id,
+            max_cluster_version=self.max_cluster_version,
         )
         answer = messages.ResponseFrame(state=state)
         for request in messages.RequestFrame.FromString(frame).requests:
@@ -53,8 +51,6 @@ class Node:
             if request.HasField("status"):
                 response.status.cluster_id = f"{self.cluster_id:016x}"
                 response.status.is_ready = self.is_ready
-                response.status.build.max_cluster_version = self.max_cluster_version
-                response.status.cluster_version = self.cluster_version or self.max_cluster_version
                 for node_id, url in self.members.items():
                     response.status.members.add(node_id=node_id, url=url)
             else:

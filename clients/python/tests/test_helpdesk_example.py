@@ -19,5 +19,6 @@ def test_note_is_saved_edited_and_deleted(cluster: RunningCluster, tmp_path: Pat
     assert "all checks passed" in run_command("tour")
     run_command("save", "T-900", "The parrot chewed through the router's power cable")
     assert "T-900" in run_command("search", "bird damaged a wire", "-k", "1")
+    assert "T-025" in run_command("search", "70655", "--mode", "text")
     run_command("delete", "T-900")
     assert "T-900" not in run_command("search", "bird damaged a wire")

@@ -1,7 +1,7 @@
 """Nodes of other clusters and releases, and members that move."""
 
 import dataclasses
-import uuid
+from collections.abc import Callable
 
 import pytest
 from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes, write_until
@@ -41,23 +41,6 @@ def test_disconnected_seed_does_not_hide_its_members_new_url(network: Network) -
         write_until(client, lambda: moved.writes)
 
 
-@pytest.mark.parametrize(
-    "operand", ["2026-03-01T12:00:00Z", uuid.UUID(int=1), uuid.UUID(int=1).hex, 2**64, -1e30]
-)
-def test_first_release_gets_no_delete_that_it_would_misread(
-    network: Network, operand: object
-) -> None:
-    [node] = start_nodes(network, 7, URLS[:1])
-    with Client(URLS[0]) as client:
-        session = client.create_session()
-        for _ in ("connecting", "connected"):
-            with pytest.raises(TidegateError) as caught:
-                session.delete("notes", filter={"value": {"$lt": operand}}, timeout_ms=TIMEOUT_MS)
-            assert caught.value.code == ErrorCode.FAILED_PRECONDITION
-        assert node.writes == []
-        session.delete("notes", filter={"team": "sales"}, timeout_ms=TIMEOUT_MS)
-
-
 def test_tied_seeds_select_no_cluster(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("tidegate._binding._SEED_TIMEOUT_SECONDS", TIMEOUT_MS / 1000)
     nodes = start_nodes(network, 8, URLS[:1]) + start_nodes(network, 7, URLS[1:2])
@@ -66,11 +49,38 @@ def test_tied_seeds_select_no_cluster(network: Network, monkeypatch: pytest.Monk
     assert not any(node.writes for node in nodes)
 
 
-def test_older_release_at_version_1_gets_no_conditional_delete(network: Network) -> None:
+def test_release_before_0_3_gets_no_request(network: Network) -> None:
     [node] = start_nodes(network, 7, URLS[:1])
-    node.max_cluster_version, node.cluster_version = 2, 1
-    with Client(URLS[0]) as client, pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
-        client.create_session().delete("notes", ["a"], filter={"a": 1}, timeout_ms=TIMEOUT_MS)
+    node.max_cluster_version = 0
+    with Client(URLS[0]) as client, pytest.raises(TidegateError, match=r"before 0\.3\.0"):
+        client.create_session().delete("notes", ["a"], timeout_ms=2000)
+    assert node.writes == []
+
+
+def test_release_0_3_gets_no_field_that_it_would_ignore(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    node.max_cluster_version = 3
+    with Client(URLS[0], discover_members=False) as client:
+        session = client.create_session()
+        # The first call is queued before the node has reported its version.
+        calls: list[Callable[[], object]] = [
+            lambda: session.create_collection("notes", 1, "l2", text_attributes=["body"]),
+            lambda: session.update_collection("notes", text_attributes=[]),
+            lambda: session.search("notes", [1], 1, text="refund"),
+            lambda: session.search_batch("notes", [[1]], 1, texts=["refund"]),
+            lambda: session.search("notes", [1], 1, group_by="ticket"),
+            lambda: session.search_batch("notes", [[1]], 1, include_attributes=["title"]),
+            lambda: session.get("notes", ["a"], include_attributes=False),
+            lambda: session.scan("notes", include_attributes=["title"]),
+            lambda: session.set_alias("live", "notes"),
+            lambda: session.delete("notes", ["a"], conditions={("other", "a"): 0}),
+        ]
+        for call in calls:
+            with pytest.raises(TidegateError, match="requires cluster version 4") as raised:
+                call()
+            assert raised.value.code == ErrorCode.FAILED_PRECONDITION
+        session.create_collection("notes", 1, "l2")
+    assert len(node.writes) == 1
 
 
 def test_seed_that_refuses_the_key_fails_no_request(network: Network) -> None:

@@ -1,8 +1,11 @@
 """Node selection from reported states. Nothing is sent."""
 
+import random
+
 from tidegate import _messages_pb2 as messages
 from tidegate._connection import Connection
-from tidegate._routing import Member, find_leader, select_for_read
+from tidegate._index_nodes import select_copies
+from tidegate._routing import Member, find_leader, select_for_read, select_for_write
 from tidegate._stream import Credentials
 from tidegate._token import COUNTER_BITS
 
@@ -48,3 +51,28 @@ def test_own_zone_is_preferred_until_its_node_is_silent() -> None:
 def test_most_advanced_node_names_the_leader() -> None:
     members = [create_member("old", 900, leader_id="old"), create_member("new", leader_id="new")]
     assert find_leader(members, NOW) is members[1]
+
+
+def test_writes_in_a_busy_cluster_go_through_one_answering_follower() -> None:
+    members = [create_member(zone, zone=zone, leader_id="a") for zone in "abc"]
+    leader, remote, local = members
+    assert select_for_write(members, None, "c", NOW) is leader
+    assert leader.connection.state
+    leader.connection.state.cluster_writes_per_second = 30_000
+    assert select_for_write(members, leader, "c", NOW) is local
+    assert select_for_write(members, remote, "c", NOW) is remote
+    local.connection.unanswered_since = NOW - 0.2
+    assert select_for_write(members, local, "c", NOW) is remote
+    remote.connection.unanswered_since = NOW - 0.2
+    assert select_for_write(members, remote, "c", NOW) is leader
+
+
+def test_clients_spread_over_index_nodes_that_have_joined() -> None:
+    random.seed(1)
+    nodes = [messages.IndexNodeStatus(url=str(index)) for index in range(30)]
+    subsets = [{"0", "1", "2"}] * 50
+    for _ in range(30):
+        for node in nodes:
+            node.reads_per_second = 300 * sum(node.url in urls for urls in subsets)
+        subsets = [set(select_copies(nodes, urls, 3, 300)) for urls in subsets]
+    assert all(1200 <= node.reads_per_second <= 1800 for node in nodes)

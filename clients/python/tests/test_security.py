@@ -8,7 +8,7 @@ import pytest
 from conftest import start_cluster
 from test_fork import check_forked_children
 
-from tidegate import Client, TidegateError
+from tidegate import Client, KeyDefinition, Session, TidegateError
 
 TIMEOUT_MS = 60_000
 
@@ -23,6 +23,26 @@ def create_certificates(directory: Path) -> None:
     )
     for arguments in (authority, node):
         subprocess.run(f"{common} {arguments}".split(), cwd=directory, check=True)
+
+
+def check_scoped_key(admin: Session, urls: list[str], ca_path: Path) -> None:
+    """`admin` has written the row "0" without a tenant."""
+    scope = {"tenant": "a"}
+    key = admin.create_key("a", "write", collections=["notes"], scope=scope, timeout_ms=TIMEOUT_MS)
+    assert admin.list_keys(timeout_ms=TIMEOUT_MS) == [
+        KeyDefinition("a", "write", ("notes",), scope)
+    ]
+    with pytest.raises(TidegateError, match="number of collections"):
+        admin.create_key("b", "read", collections=[], timeout_ms=TIMEOUT_MS)
+    with Client(urls, api_key=key, tls_ca=ca_path) as client:
+        session = client.create_session()
+        session.upsert("notes", ["own"], [[1, 1]], [scope], timeout_ms=TIMEOUT_MS)
+        hits = session.search("notes", [1, 1], k=5, timeout_ms=TIMEOUT_MS).hits
+        assert [hit.id for hit in hits] == ["own"]
+        with pytest.raises(TidegateError, match="scope"):
+            session.delete("notes", ["0"], timeout_ms=TIMEOUT_MS)
+    admin.delete_key("a", timeout_ms=TIMEOUT_MS)
+    assert admin.list_keys(timeout_ms=TIMEOUT_MS) == []
 
 
 def test_tls_and_api_keys(tmp_path: Path) -> None:
@@ -48,6 +68,7 @@ def test_tls_and_api_keys(tmp_path: Path) -> None:
             session.upsert("notes", ids, [[1, 1]] * 400, attributes, timeout_ms=TIMEOUT_MS)
             rows = session.get("notes", ids, timeout_ms=TIMEOUT_MS).rows
             assert [row.attributes for row in rows] == attributes
+            check_scoped_key(session, cluster.get_urls(), ca_path)
         wrong_host_url = cluster.get_urls()[0].replace("127.0.0.1", "localhost")
         with (
             Client(wrong_host_url, tls_ca=ca_path) as client,

@@ -1,10 +1,13 @@
 """Routing in a sharded cluster."""
 
+import json
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
+import numpy as np
 from conftest import start_cluster
 
 import tidegate
@@ -24,6 +27,35 @@ def wait_for_index_node(session: tidegate.Session) -> str:
         assert time.monotonic() < deadline
         time.sleep(0.02)
     return node_id
+
+
+def test_searches_go_to_a_copy_of_their_shard(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path, "--shards=2") as cluster,
+        tidegate.Client(cluster.get_urls()[0]) as client,
+    ):
+        session = client.create_session()
+        session.create_collection("notes", 5, timeout_ms=TIMEOUT_MS)
+        topics = np.eye(5)[:2]
+        vectors = topics[np.arange(400) % 2] + np.random.default_rng(1).normal(0, 0.02, (400, 5))
+        session.upsert("notes", list(map(str, range(400))), vectors, timeout_ms=TIMEOUT_MS)
+        command = [os.environ["TIDEGATE_BINARY"], "shards"]
+        url = f"--url={cluster.get_urls()[0]}"
+        subprocess.run([*command, "set", "--placement=neighborhood", "--wait", url], check=True)
+        status = json.loads(subprocess.check_output([*command, "status", "--json", url]))
+        shards = {node["node_id"]: node["copies"][0]["shard"] for node in status["nodes"]}
+
+        def find_shard(vector: list[float]) -> int | None:
+            return shards.get(session.search("notes", vector, timeout_ms=TIMEOUT_MS).served_by)
+
+        # A few cells of a topic may be in the other shard. Random nodes pass once in 10^8 rounds.
+        deadline = time.monotonic() + TIMEOUT_MS / 1000
+        while True:
+            found = [find_shard(vector) for vector in vectors[:120]]
+            match_counts = [sum(found[row] == (row + s) % 2 for row in range(120)) for s in (0, 1)]
+            if max(match_counts) >= 92:
+                break
+            assert time.monotonic() < deadline
 
 
 def test_searches_use_index_nodes_and_survive_their_failure(tmp_path: Path) -> None:

@@ -8,12 +8,19 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import numpy as np
+import pytest
 from conftest import RunningCluster
 from mock_nodes import URLS, Network, start_nodes
 from test_recovery import connect_client
 
 from tidegate import Client, Session
 from tidegate import _messages_pb2 as messages
+from tidegate._call import Call
+from tidegate._cluster import Cluster
+from tidegate._connection import Connection
+from tidegate._stream import Credentials
+from tidegate._task import Context
+from tidegate._token import TokenCell
 
 LARGE_TEXT = "x" * (1 << 20)
 
@@ -122,3 +129,42 @@ def test_write_with_a_slow_upload_to_one_node_fails_over(
         proxied.count("slow-upload", timeout_ms=60_000)
         proxied.upsert("slow-upload", range(1000), np.ones((1000, 768)), timeout_ms=25_000)
     assert session.count("slow-upload", consistency="strong", timeout_ms=60_000).count == 1000
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_second", "report_age_seconds", "is_shared", "expected_count"),
+    [
+        (500_000, 0, False, 1),
+        (500_000, 1.5, False, 2),
+        (100_000, 0, False, 2),
+        (100_000, 0, True, 1),
+    ],
+)
+def test_write_is_copied_only_if_its_upload_is_late_and_another_link_is_free(
+    monkeypatch: pytest.MonkeyPatch,
+    bytes_per_second: int,
+    report_age_seconds: float,
+    is_shared: bool,
+    expected_count: int,
+) -> None:
+    # Without a stream, the frames stay queued and no node answers.
+    monkeypatch.setattr(Connection, "_start_stream", lambda _: None)
+    cluster = Cluster(URLS[:2], Credentials(), None, is_discovering=False)
+    context = Context(cluster, TokenCell(), lambda: None)
+    frame = messages.RequestFrame()
+    write = frame.requests.add().write
+    # At 500,000 bytes a second, the write takes 6 of its 10 s.
+    write.collection, write.options.timeout_ms = "x" * 3_000_000, 10_000
+    call = Call(frame, write.options, None, lambda _: (None, ""))
+
+    def list_targets() -> list[Connection]:
+        connections = [member.connection for member in cluster.members]
+        return [target for target in connections if target._write_ids]
+
+    start = time.monotonic()
+    call.advance(context, start)
+    for connection in [m.connection for m in cluster.members] if is_shared else list_targets():
+        connection.upload.record_report(0, start)
+        connection.upload.record_report(bytes_per_second, start + 1)
+    call.advance(context, start + 1 + report_age_seconds)
+    assert len(list_targets()) == expected_count

@@ -27,6 +27,14 @@ def test_merge_keeps_the_newest_rows_whatever_the_time_between_writes() -> None:
     assert merge_writes([0, 10, 700]) == [700, 10, 0]
 
 
+def test_later_writes_displace_the_rows_of_one_write_in_upsert_order() -> None:
+    rows = [(1, 7 * index % 16) for index in range(16)]
+    later_rows = [(2, 99), (2, rows[2][1]), (2, 97), (2, 98)]
+    first, later = _encode_token(_Token(1, 0, 1, rows)), _encode_token(_Token(1, 0, 2, later_rows))
+    for merged in (merge_tokens(first, later), merge_tokens(later, first, first)):
+        assert _decode_token(merged).own_rows == later_rows + rows[:2] + rows[3:13]
+
+
 def test_merge_across_epochs_keeps_the_later_timestamp_with_its_epoch_and_all_rows() -> None:
     old = _encode_token(_Token(1, 0, 10, [(2, 100)]))
     for new_timestamp, epoch, timestamp in [(5, 0, 10), (10, 1, 10), (15, 1, 15)]:

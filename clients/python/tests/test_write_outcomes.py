@@ -113,20 +113,6 @@ def test_status_of_an_established_stream_is_not_given_to_unsent_requests(network
         assert outcome.code == expected_code
 
 
-def test_retry_that_reaches_the_first_release_leaves_the_outcome_open(network: Network) -> None:
-    [node] = start_nodes(network, 7, URLS[:1])
-    node.max_cluster_version = 2
-
-    def replace_node(*_: object) -> None:
-        start_nodes(network, 7, URLS[:1])
-        raise StreamError("the node has stopped")
-
-    node.on_request = replace_node
-    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
-        client.create_session().delete("notes", ["a"], filter={"team": "x"}, timeout_ms=TIMEOUT_MS)
-    assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
-
-
 @pytest.mark.parametrize("code", ["INVALID_TOKEN", "UNAUTHENTICATED", "PERMISSION_DENIED"])
 def test_repeat_of_a_generated_id_is_recognized_without_process_state(
     network: Network, code: str
@@ -156,6 +142,21 @@ def test_expired_retry_of_an_uncertain_write_has_an_unknown_outcome(network: Net
         client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
     assert caught.value.code == ErrorCode.OUTCOME_UNKNOWN
     assert "REQUEST_EXPIRED" in caught.value.message
+
+
+@pytest.mark.parametrize(
+    ("watermark", "expected_code"), [(7, "PERMISSION_DENIED"), (None, "OUTCOME_UNKNOWN")]
+)
+def test_denial_by_the_log_holds_for_an_uncertain_copy(
+    network: Network, watermark: int | None, expected_code: str
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    errors = iter([messages.Error(code="OUTCOME_UNKNOWN")])
+    denial = messages.Error(code="PERMISSION_DENIED", watermark=watermark)
+    node.on_request = lambda _, response: response.error.CopyFrom(next(errors, denial))
+    with Client(URLS[0]) as client, pytest.raises(TidegateError) as caught:
+        client.create_session().delete("notes", ["a"], timeout_ms=TIMEOUT_MS)
+    assert (caught.value.code, len(node.writes)) == (expected_code, 2)
 
 
 def test_timeout_quotes_the_earlier_refusal(network: Network) -> None:

@@ -33,7 +33,9 @@ struct Job {
 
 fn decode_request(bytes: &[u8]) -> Result<Body> {
     let request = RequestFrame::decode(bytes)?.requests.pop();
-    (request.and_then(|request| request.body)).context("the frame has no request")
+    request
+        .and_then(|request| request.body)
+        .context("the frame has no request")
 }
 
 /// Returns the median milliseconds of `send`.

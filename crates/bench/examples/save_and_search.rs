@@ -51,7 +51,9 @@ async fn generate_vector(session: &Session, arguments: &Arguments) -> Result<Vec
     let mut vector = vec![0.0; arguments.dimension];
     for row in &rows {
         let weight = rand::random_range(0.0..2.0) / rows.len() as f32;
-        (vector.iter_mut().zip(&row.vector))
+        vector
+            .iter_mut()
+            .zip(&row.vector)
             .for_each(|(sum, component)| *sum += weight * component);
     }
     Ok(vector)
@@ -93,7 +95,10 @@ async fn main() -> Result<()> {
         ensure!(best_id == Some(&id), "{node_id} did not return {id} first");
         if index >= WARM_UP_PAIR_COUNT {
             let times = [save_time, total_time - save_time, total_time];
-            (latencies.iter_mut().zip(times)).for_each(|(list, time)| list.push(time));
+            latencies
+                .iter_mut()
+                .zip(times)
+                .for_each(|(list, time)| list.push(time));
         }
     }
     for (name, mut times) in ["save", "search", "both"].into_iter().zip(latencies) {

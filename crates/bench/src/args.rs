@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tidegate_client::CredentialArgs;
+use tidegate_core::VectorType;
 
 /// How the timed requests reach the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -14,6 +15,15 @@ pub enum Protocol {
     Grpc,
     /// Plain HTTP/JSON in round-robin order, as behind a load balancer.
     Http,
+}
+
+/// The distribution of synthetic rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Distribution {
+    /// Well-separated topics of uneven size.
+    Topics,
+    /// Overlapping neighborhoods. At --dimension 768, as hard to search as text embeddings.
+    TextLike,
 }
 
 /// One of several load machines. It writes the rows whose number is `index` modulo `count`.
@@ -45,7 +55,7 @@ impl FromStr for Part {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        (text.split_once('/'))
+        text.split_once('/')
             .and_then(|(index, count)| Some((index.parse().ok()?, count.parse().ok()?)))
             .filter(|(index, count)| index < count)
             .map(|(index, count)| Self { index, count })
@@ -83,7 +93,8 @@ impl FromStr for Burst {
 }
 
 pub(crate) fn parse_non_negative(text: &str) -> Result<f64, String> {
-    (text.parse().ok())
+    text.parse()
+        .ok()
         .filter(|value| (0.0..=1e10).contains(value))
         .ok_or_else(|| "expected a number from 0 to 1e10".to_owned())
 }
@@ -123,16 +134,32 @@ pub struct BenchArgs {
     /// Seconds of load before the measurement.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(..=86_400))]
     pub warmup: u32,
+    /// Searches in each 10 s window whose recall is computed, which takes time in proportion to the
+    /// rows. A window passes only with at least 1,000.
+    #[arg(long, default_value_t = 1150, value_parser = clap::value_parser!(u32).range(1..))]
+    pub recall_samples: u32,
     /// Multiply both rates by FACTOR for SECONDS, from second START of the measurement.
     #[arg(long, value_name = "START,SECONDS,FACTOR")]
     pub burst: Option<Burst>,
     /// Number of rows [default: all of --base, or 3,000,000].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1000..=1_000_000_000))]
     pub rows: Option<u32>,
+    /// Distribution of synthetic rows.
+    #[arg(long, value_enum, default_value_t = Distribution::Topics, conflicts_with = "base")]
+    pub data: Distribution,
     /// Dimension of synthetic rows.
     #[arg(long, default_value_t = 64, conflicts_with = "base",
           value_parser = clap::value_parser!(u32).range(2..=4096))]
     pub dimension: u32,
+    /// Type of the stored components: float32 or float16.
+    #[arg(long, default_value_t)]
+    pub vector_type: VectorType,
+    /// Add the attribute `text` with this many bytes of words to each row.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    pub text_bytes: Option<u32>,
+    /// Divide the rows among this many tenants of uneven size, and filter each search to one.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    pub tenants: Option<u32>,
     /// Seed of the synthetic rows and of new vectors.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -158,6 +185,9 @@ pub struct BenchArgs {
     /// Send requests only to the nodes in --url.
     #[arg(long)]
     pub no_discovery: bool,
+    /// Let each thread find its index nodes like a default client, instead of dividing them evenly.
+    #[arg(long)]
+    pub no_fleet_position: bool,
     /// Microseconds between the frames of one thread to a busy node.
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(..=20_000))]
     pub linger_us: u32,

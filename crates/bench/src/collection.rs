@@ -40,7 +40,7 @@ pub(crate) fn create_upsert(vectors: &Vectors, version: Version) -> Upsert {
     Upsert {
         id: format_id(version.row),
         vector: vectors.create_row_vector(version),
-        attributes: version.format_attributes(),
+        attributes: vectors.settings.schema.format_attributes(version),
     }
 }
 
@@ -69,7 +69,8 @@ async fn retry_until_timeout<T, F: Future<Output = tidegate_core::Result<T>>>(
 
 impl Collection {
     fn get_batch_row_count(&self) -> usize {
-        BATCH_BYTES / (4 * self.vectors.get_dimension() + 64)
+        let text_bytes = self.vectors.settings.schema.text_bytes.unwrap_or(0) as usize;
+        BATCH_BYTES / (4 * self.vectors.get_dimension() + text_bytes + 64)
     }
 
     /// Returns a token that covers every acknowledged write.
@@ -95,7 +96,8 @@ impl Collection {
     }
 
     /// Creates the collection, replacing that of an earlier run, and loads the rows.
-    pub async fn load_rows(&self) -> Result<Vec<WriteRecord>> {
+    /// Returns them with the latency of the slowest batch, retries included.
+    pub async fn load_rows(&self) -> Result<(Vec<WriteRecord>, Duration)> {
         let (session, settings) = (self.client.create_session(), self.vectors.settings);
         if self.exists().await? {
             ensure!(
@@ -105,7 +107,14 @@ impl Collection {
             );
             session.delete_collection(&self.name).await?;
         }
-        (session.create_collection(&self.name, settings.dimension, Metric::Cosine)).await?;
+        session
+            .create_collection_with_type(
+                &self.name,
+                settings.dimension,
+                Metric::Cosine,
+                settings.schema.vector_type,
+            )
+            .await?;
 
         let style =
             ProgressStyle::with_template("loading {wide_bar} {human_pos} rows, {eta} left")?;
@@ -115,22 +124,25 @@ impl Collection {
             .map(|rows| tokio::spawn(self.clone().load_batch(rows.to_vec())))
             .buffer_unordered(CONCURRENT_BATCHES);
         let mut records = Vec::with_capacity(rows.len());
-        while let Some(batch) = batches.try_next().await? {
-            records.extend(batch.context("cannot load the rows")?);
+        let mut max_latency = Duration::ZERO;
+        while let Some(result) = batches.try_next().await? {
+            let (batch, latency) = result.context("cannot load the rows")?;
+            records.extend(batch);
+            max_latency = max_latency.max(latency);
             progress.set_position(records.len() as u64);
         }
         progress.finish_and_clear();
-        Ok(records)
+        Ok((records, max_latency))
     }
 
-    async fn load_batch(self, rows: Vec<u32>) -> Result<Vec<WriteRecord>> {
+    async fn load_batch(self, rows: Vec<u32>) -> Result<(Vec<WriteRecord>, Duration)> {
         let versions = rows.iter().map(|&row| Version { row, revision: 0 });
         let request = WriteRequest {
             collection: self.name.clone(),
-            upserts: (versions
+            upserts: versions
                 .clone()
-                .map(|version| create_upsert(&self.vectors, version)))
-            .collect(),
+                .map(|version| create_upsert(&self.vectors, version))
+                .collect(),
             options: Some(WriteOptions {
                 request_id: Uuid::now_v7().to_string(),
                 timeout_ms: Some(BATCH_TIMEOUT_MS),
@@ -138,11 +150,12 @@ impl Collection {
             }),
             ..WriteRequest::default()
         };
+        let started_at = Instant::now();
         let response =
             retry_until_timeout(|| self.client.write(request.clone(), &Route::Balanced)).await?;
         let create_record =
             |version| WriteRecord::create_committed(version, response.commit_timestamp);
-        Ok(versions.map(create_record).collect())
+        Ok((versions.map(create_record).collect(), started_at.elapsed()))
     }
 
     /// Reads `rows` in batches with strong consistency, and yields each batch with its answer.
@@ -155,12 +168,14 @@ impl Collection {
                 collection: self.name.clone(),
                 ids: batch.iter().copied().map(format_id).collect(),
                 options: create_strong_read_options(),
+                ..Default::default()
             };
             let read = || self.client.read(request.clone(), &Route::Any);
             let response = retry_until_timeout(read).await;
             Ok((batch, response.context("cannot read the rows back")?))
         };
-        (stream::iter(rows.chunks(self.get_batch_row_count())).map(fetch_batch))
+        stream::iter(rows.chunks(self.get_batch_row_count()))
+            .map(fetch_batch)
             .buffer_unordered(CONCURRENT_BATCHES)
     }
 
@@ -172,11 +187,13 @@ impl Collection {
         let mut records = Vec::new();
         while let Some((_, response)) = batches.try_next().await? {
             for row in response.rows {
-                let version = Version::parse(&row.id, &row.attributes)
+                let version = settings
+                    .schema
+                    .parse_version(&row.id, &row.attributes)
                     .filter(|&version| has_vector_of_version(&self.vectors, version, &row.vector));
                 let Some(version) = version else {
                     bail!(
-                        "row {} was not written with these --base, --rows and --seed",
+                        "row {} was not written with these --base, --rows, --seed, --tenants and --text-bytes",
                         row.id
                     );
                 };
@@ -224,7 +241,9 @@ async fn wait_for_watermark(connection: &Connection, timestamp: u64) -> Result<(
     loop {
         let response = tokio::time::timeout(STATUS_TIMEOUT, connection.call(StatusRequest {}));
         let status = response.await.context("no status")??;
-        let index_nodes = status.index_nodes.iter().filter(|node| node.is_ready);
+        // An index node does not know the watermarks of the others.
+        let is_log_node = status.role() != tidegate_proto::NodeRole::Index;
+        let index_nodes = (status.index_nodes.iter()).filter(|node| node.is_ready && is_log_node);
         let lowest = index_nodes
             .map(|node| node.watermark)
             .fold(status.watermark, u64::min);

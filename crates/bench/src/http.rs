@@ -41,6 +41,8 @@ struct WriteBody<'a> {
 struct SearchBody<'a> {
     vector: &'a [f32],
     k: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    filter: Option<&'a RawValue>,
     #[serde(skip_serializing_if = "str::is_empty")]
     token: &'a str,
 }
@@ -184,6 +186,7 @@ impl HttpBalancer {
         let post = self.post_json::<WriteAnswer>("write", &body, None);
         let (answer, index) = apply_timeout(DEFAULT_WRITE_TIMEOUT_MS, post).await?;
         let response = WriteResponse {
+            key: String::new(),
             deleted_count: None,
             commit_timestamp: answer.commit_timestamp,
             token: answer.token,
@@ -196,9 +199,11 @@ impl HttpBalancer {
         request: &SearchRequest,
         avoided: Option<usize>,
     ) -> Result<SearchResponse> {
+        let filter = (!request.filter.is_empty()).then(|| serde_json::from_str(&request.filter));
         let body = SearchBody {
             vector: &request.vector,
             k: request.k,
+            filter: filter.transpose().map_err(convert_to_unknown)?,
             token: request
                 .options
                 .as_ref()
@@ -225,5 +230,7 @@ impl HttpBalancer {
 
 async fn apply_timeout<T>(timeout_ms: u32, future: impl Future<Output = Result<T>>) -> Result<T> {
     let timeout = Duration::from_millis((timeout_ms + RESPONSE_GRACE_MS).into());
-    (tokio::time::timeout(timeout, future).await).map_err(convert_to_unknown)?
+    tokio::time::timeout(timeout, future)
+        .await
+        .map_err(convert_to_unknown)?
 }

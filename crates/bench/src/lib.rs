@@ -2,7 +2,7 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Derive the data | `rows`, `vectors`, `neighborhoods` |
+//! | Derive the data | `rows`, `notes`, `vectors`, `neighborhoods` |
 //! | Load it or read it back | `collection` |
 //! | Send the timed requests | `schedule`, `dispatcher`, `worker`, `transport`, `http` |
 //! | Check promises and recall | `verify` |
@@ -13,6 +13,7 @@ mod collection;
 mod dispatcher;
 mod http;
 mod neighborhoods;
+mod notes;
 mod record;
 mod report;
 mod resources;
@@ -25,5 +26,5 @@ mod vectors;
 mod verify;
 mod worker;
 
-pub use args::{BenchArgs, Burst, Part, Protocol};
+pub use args::{BenchArgs, Burst, Distribution, Part, Protocol};
 pub use run::run;

@@ -24,17 +24,23 @@ fn split_recursively(matrix: &Matrix, entries: &mut [(f32, u32)]) {
         return;
     }
     let stride = entries.len().div_ceil(MAX_SAMPLE_ROWS);
-    let sample: Vec<_> = (entries.iter().step_by(stride))
+    let sample: Vec<_> = entries
+        .iter()
+        .step_by(stride)
         .map(|&(_, row)| matrix.get_row(row as usize))
         .collect();
     let (direction, threshold) = find_separating_plane(&sample);
-    (entries.par_iter_mut().with_min_len(4096)).for_each(|(projection, row)| {
-        *projection = compute_dot(matrix.get_row(*row as usize), &direction);
-    });
+    entries
+        .par_iter_mut()
+        .with_min_len(4096)
+        .for_each(|(projection, row)| {
+            *projection = compute_dot(matrix.get_row(*row as usize), &direction);
+        });
     entries.par_sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
     // The lower bound on each side limits the depth, also for identical rows.
     let margin = entries.len() / 8;
-    let middle = (entries.partition_point(|entry| entry.0 < threshold))
+    let middle = entries
+        .partition_point(|entry| entry.0 < threshold)
         .clamp(margin, entries.len() - margin);
     let (left, right) = entries.split_at_mut(middle);
     rayon::join(
@@ -59,7 +65,7 @@ fn find_separating_plane(rows: &[&[f32]]) -> (Vec<f32>, f32) {
             *count += 1.0;
         }
         let [low, high] =
-            sides.map(|(sum, count)| (sum.iter().map(|x| x / count.max(1.0))).collect::<Vec<_>>());
+            sides.map(|(sum, count)| sum.iter().map(|x| x / count.max(1.0)).collect::<Vec<_>>());
         plane = get_plane(&low, &high);
     }
     plane

@@ -16,7 +16,7 @@ use crate::statistics::Interval;
 use crate::vectors::DataSettings;
 use crate::verify::Observations;
 
-const SIGNATURE: &[u8; 8] = b"TGBENCH1";
+const SIGNATURE: &[u8; 8] = b"TGBENCH2";
 const WINDOW_SECONDS: u32 = 10;
 
 /// The settings on which all parts of a run agree.
@@ -84,7 +84,8 @@ impl Record {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (payload, checksum) = (bytes.strip_prefix(SIGNATURE))
+        let (payload, checksum) = bytes
+            .strip_prefix(SIGNATURE)
             .and_then(<[u8]>::split_last_chunk)
             .context("not a record of this version of tidegate bench")?;
         ensure!(
@@ -97,7 +98,8 @@ impl Record {
     /// Loads the records of one run, which must include each part once.
     pub fn load_all(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
         let load = |path: &Path| {
-            (fs::read(path).map_err(Into::into))
+            fs::read(path)
+                .map_err(Into::into)
                 .and_then(|bytes| Self::decode(&bytes))
                 .with_context(|| format!("cannot read {}", path.display()))
         };

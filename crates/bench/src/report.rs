@@ -34,6 +34,10 @@ struct Figures {
     write_max_ms: f64,
     failed_requests: u64,
     failure_fraction: f64,
+    /// Failed and late requests by their cause.
+    causes: BTreeMap<String, u64>,
+    /// The longest stall of the load generator.
+    send_delay_max_ms: f64,
     /// Absent without samples.
     recall_at_10: Option<f64>,
     recall_samples: u64,
@@ -75,6 +79,7 @@ struct ServerUse {
 pub(crate) struct LoadFigures {
     pub load_seconds: f64,
     pub load_rows_per_second: f64,
+    pub load_write_max_ms: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -109,7 +114,8 @@ impl Figures {
     /// `recalls` holds the second and recall of every sample of the run.
     fn new(interval: &Interval, seconds: &Range<u32>, recalls: &[(u32, f64)]) -> Self {
         let get_rate = |count: u64| count as f64 / seconds.len() as f64;
-        let (recall_sum, recall_samples) = (recalls.iter())
+        let (recall_sum, recall_samples) = recalls
+            .iter()
             .filter(|(second, _)| seconds.contains(second))
             .fold((0.0, 0), |(sum, count), (_, recall)| {
                 (sum + recall, count + 1)
@@ -129,6 +135,8 @@ impl Figures {
             failed_requests: interval.count_failures(),
             failure_fraction: interval.count_failures() as f64
                 / interval.count_requests().max(1) as f64,
+            causes: interval.causes.clone(),
+            send_delay_max_ms: interval.max_send_delay.as_secs_f64() * 1000.0,
             recall_at_10: (recall_samples > 0).then(|| recall_sum / recall_samples as f64),
             recall_samples,
         }
@@ -175,11 +183,15 @@ impl Report {
         let parts: Vec<_> = records.iter().map(|record| &record.observations).collect();
         let history = History::new(&parts);
         let violations = history.find_violations(&parts, is_complete.then_some(vectors));
-        let mut samples: Vec<_> = (parts.iter().filter(|_| is_complete))
+        let mut samples: Vec<_> = parts
+            .iter()
+            .filter(|_| is_complete)
             .flat_map(|part| &part.samples)
             .collect();
         samples.sort_by_key(|sample| sample.watermark);
-        let recalls: Vec<_> = (samples.iter().map(|sample| sample.second))
+        let recalls: Vec<_> = samples
+            .iter()
+            .map(|sample| sample.second)
             .zip(compute_recalls(&history, vectors, &samples))
             .collect();
 
@@ -191,7 +203,8 @@ impl Report {
             let interval = Interval::merge_all(intervals);
             (Figures::new(&interval, &seconds, &recalls), interval)
         };
-        let windows: Vec<_> = (settings.iter_windows())
+        let windows: Vec<_> = settings
+            .iter_windows()
             .map(|seconds| {
                 let (figures, interval) = summarize(seconds.clone());
                 Window {
@@ -226,7 +239,10 @@ impl Report {
             duration_seconds: settings.duration_seconds,
             offered_searches_per_second: settings.search_rate * share,
             offered_writes_per_second: settings.write_rate * share,
-            load_generator_cores: (records.iter().map(|r| r.resources.load_generator_cores)).sum(),
+            load_generator_cores: records
+                .iter()
+                .map(|r| r.resources.load_generator_cores)
+                .sum(),
             load: None,
             windows,
             series: series.collect(),
@@ -247,7 +263,8 @@ impl fmt::Display for Figures {
             self.write_p50_ms,
             self.write_p99_ms,
             self.failed_requests,
-            (self.recall_at_10).map_or("-".to_owned(), |recall| format!("{recall:.4}")),
+            self.recall_at_10
+                .map_or("-".to_owned(), |recall| format!("{recall:.4}")),
         )
     }
 }
@@ -275,6 +292,9 @@ impl fmt::Display for Report {
         )?;
         writeln!(formatter, "searches by node: {:?}", self.served_by)?;
         writeln!(formatter, "failures: {:?}", self.failures)?;
+        for (cause, count) in &self.figures.causes {
+            writeln!(formatter, "{count:>10} {cause}")?;
+        }
         writeln!(
             formatter,
             "retries: {}, hedges: {}",
@@ -282,8 +302,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "load generator: {:.2} cores",
-            self.load_generator_cores
+            "load generator: {:.2} cores, at most {:.0} ms late",
+            self.load_generator_cores, self.figures.send_delay_max_ms
         )?;
         if let Some(server) = &self.server {
             writeln!(
@@ -303,6 +323,8 @@ impl fmt::Display for Report {
             }
         }
         write!(formatter, "promise violations: {}", self.promise_violations)?;
-        (self.violation_examples.iter()).try_for_each(|example| write!(formatter, "\n  {example}"))
+        self.violation_examples
+            .iter()
+            .try_for_each(|example| write!(formatter, "\n  {example}"))
     }
 }

@@ -74,8 +74,9 @@ impl ResourceMeter {
         let measure_process = |pid| {
             let pid = Pid::from_u32(pid);
             let (before, after) = (self.start.process(pid)?, end.process(pid)?);
-            let cpu_ms =
-                (after.accumulated_cpu_time()).checked_sub(before.accumulated_cpu_time())?;
+            let cpu_ms = after
+                .accumulated_cpu_time()
+                .checked_sub(before.accumulated_cpu_time())?;
             Some((cpu_ms as f64 / elapsed_ms, after.memory()))
         };
         let servers = self.nodes.iter().filter_map(|node| {

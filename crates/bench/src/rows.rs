@@ -3,7 +3,12 @@
 //! A row is a number. Each upsert gives it a new revision, which is stored in the attributes and
 //! determines the vector, so a hit identifies the exact version that produced it.
 
-use serde::Deserialize;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::SplitMix64;
+use serde::{Deserialize, Serialize};
+use tidegate_core::VectorType;
+
+use crate::notes::get_note_text;
 
 const ID_PREFIX: &str = "note-";
 const TEAMS: [&str; 8] = [
@@ -19,16 +24,27 @@ pub(crate) struct Version {
     pub revision: u32,
 }
 
-#[derive(Deserialize, PartialEq)]
+impl Version {
+    /// Returns the number from which the version's vector and text are derived.
+    pub fn get_draw(self) -> u64 {
+        u64::from(self.revision) << 32 | u64::from(self.row)
+    }
+}
+
+#[derive(Serialize, Deserialize, PartialEq)]
 #[serde(deny_unknown_fields)]
 struct Attributes<'a> {
     priority: u32,
     revision: u32,
     team: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<&'a str>,
 }
 
 impl<'a> Attributes<'a> {
-    /// Parses the text of [`Version::format_attributes`], which is faster than general JSON.
+    /// Parses the attributes of the default [`Schema`] as written, which is faster than general JSON.
     fn parse_as_written(text: &'a str) -> Option<Self> {
         let split_number = |text: &'a str| {
             let (digits, rest) = text.split_at(text.bytes().position(|byte| byte == b',')?);
@@ -36,43 +52,60 @@ impl<'a> Attributes<'a> {
         };
         let (priority, rest) = split_number(text.strip_prefix(r#"{"priority":"#)?)?;
         let (revision, rest) = split_number(rest.strip_prefix(r#","revision":"#)?)?;
-        let team = rest.strip_prefix(r#","team":""#)?.strip_suffix(r#""}"#)?;
-        Some(Self {
+        let (team, rest) = rest.strip_prefix(r#","team":""#)?.split_once('"')?;
+        (rest == "}").then_some(Self {
             priority,
             revision,
             team,
+            tenant: None,
+            text: None,
         })
     }
 }
 
-impl Version {
-    fn get_attributes(self) -> Attributes<'static> {
-        let mixed = self.row.wrapping_add(self.revision);
+/// The vector type and the optional attributes of the rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Schema {
+    pub vector_type: VectorType,
+    pub tenant_count: Option<u32>,
+    pub text_bytes: Option<u32>,
+}
+
+impl Schema {
+    /// Returns the tenant of every version of `row`. The sizes of tenants follow Zipf's law.
+    pub fn get_tenant(self, row: u32) -> Option<u32> {
+        let end = f64::from(self.tenant_count? + 1);
+        Some(end.powf(SplitMix64::seed_from_u64(row.into()).random()) as u32)
+    }
+
+    fn get_attributes(self, version: Version) -> Attributes<'static> {
+        let mixed = version.row.wrapping_add(version.revision);
+        let get_text = |byte_count| {
+            let hash = SplitMix64::seed_from_u64(version.get_draw()).random();
+            get_note_text(hash, byte_count as usize)
+        };
         Attributes {
             priority: mixed % PRIORITY_COUNT,
-            revision: self.revision,
+            revision: version.revision,
             team: TEAMS[mixed as usize % TEAMS.len()],
+            tenant: self.get_tenant(version.row),
+            text: self.text_bytes.map(get_text),
         }
     }
 
-    pub fn format_attributes(self) -> String {
-        let Attributes {
-            priority,
-            revision,
-            team,
-        } = self.get_attributes();
-        format!(r#"{{"priority":{priority},"revision":{revision},"team":"{team}"}}"#)
+    pub fn format_attributes(self, version: Version) -> String {
+        serde_json::to_string(&self.get_attributes(version)).expect("every key is a string")
     }
 
     /// Returns `None` unless the benchmark could have written this id with these attributes.
-    pub fn parse(id: &str, attributes: &str) -> Option<Self> {
+    pub fn parse_version(self, id: &str, attributes: &str) -> Option<Version> {
         let attributes = Attributes::parse_as_written(attributes)
             .or_else(|| serde_json::from_str(attributes).ok())?;
-        let version = Self {
+        let version = Version {
             row: id.strip_prefix(ID_PREFIX)?.parse().ok()?,
             revision: attributes.revision,
         };
-        (version.get_attributes() == attributes).then_some(version)
+        (self.get_attributes(version) == attributes).then_some(version)
     }
 }
 
@@ -80,9 +113,19 @@ pub(crate) fn format_id(row: u32) -> String {
     format!("{ID_PREFIX}{row}")
 }
 
+pub(crate) fn format_tenant_filter(tenant: u32) -> String {
+    format!(r#"{{"tenant":{tenant}}}"#)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const FULL_SCHEMA: Schema = Schema {
+        vector_type: VectorType::Float16,
+        tenant_count: Some(99),
+        text_bytes: Some(1000),
+    };
 
     #[test]
     fn attributes_identify_their_row_and_revision() {
@@ -90,11 +133,28 @@ mod tests {
             row: 17,
             revision: 3,
         };
-        let attributes = version.format_attributes();
-        assert_eq!(Version::parse(&format_id(17), &attributes), Some(version));
-        let spaced = attributes.replace(':', ": ");
-        assert_eq!(Version::parse(&format_id(17), &spaced), Some(version));
-        assert_eq!(Version::parse(&format_id(18), &attributes), None);
-        assert_eq!(Version::parse(&format_id(17), "{}"), None);
+        for schema in [Schema::default(), FULL_SCHEMA] {
+            let parse = |row, attributes: &str| schema.parse_version(&format_id(row), attributes);
+            let attributes = schema.format_attributes(version);
+            assert_eq!(parse(17, &attributes), Some(version));
+            assert_eq!(parse(17, &attributes.replace(':', ": ")), Some(version));
+            assert_eq!(parse(18, &attributes), None);
+            assert_eq!(parse(17, "{}"), None);
+        }
+        let changed_text = FULL_SCHEMA.format_attributes(version).replacen(' ', "x", 1);
+        assert_eq!(
+            FULL_SCHEMA.parse_version(&format_id(17), &changed_text),
+            None
+        );
+    }
+
+    #[test]
+    fn tenant_sizes_follow_zipfs_law() {
+        let mut row_counts = [0; 99];
+        for row in 0..100_000 {
+            row_counts[FULL_SCHEMA.get_tenant(row).unwrap() as usize - 1] += 1;
+        }
+        assert!((14_500..15_500).contains(&row_counts[0]), "{row_counts:?}");
+        assert!((150..300).contains(&row_counts[98]), "{row_counts:?}");
     }
 }

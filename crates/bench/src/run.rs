@@ -12,12 +12,13 @@ use tidegate_core::SessionToken;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
-use crate::args::{BenchArgs, Part, Protocol, parse_non_negative};
+use crate::args::{BenchArgs, Distribution, Part, Protocol, parse_non_negative};
 use crate::collection::Collection;
 use crate::dispatcher::dispatch_events;
 use crate::record::{Record, RunSettings};
 use crate::report::{LoadFigures, Report};
 use crate::resources::ResourceMeter;
+use crate::rows::Schema;
 use crate::schedule::Schedule;
 use crate::statistics::Interval;
 use crate::transport::Transport;
@@ -31,6 +32,8 @@ const GRPC_RATE_PER_THREAD: f64 = 25_000.0;
 const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
 /// Above this dimension, a thread's rate falls in proportion.
 const BASE_DIMENSION: f64 = 300.0;
+/// At this mean, the smallest tenant still has the rows for a full response.
+const MIN_ROWS_PER_TENANT: u32 = 500;
 
 /// The collection before the timed part.
 struct InitialState {
@@ -63,20 +66,36 @@ fn create_vectors(
     rows: Option<u32>,
     dimension: u32,
     seed: u64,
+    schema: Schema,
 ) -> Result<Vectors> {
-    match &args.base {
-        Some(base) => Vectors::read_files(base, args.queries.as_deref(), rows, seed),
-        None => Ok(Vectors::create_synthetic(rows, dimension, seed)),
-    }
+    let mut vectors = match (&args.base, args.data) {
+        (Some(base), _) => Vectors::read_files(base, args.queries.as_deref(), rows, seed),
+        (None, Distribution::Topics) => Ok(Vectors::create_synthetic(rows, dimension, seed)),
+        (None, Distribution::TextLike) => Vectors::create_text_like(rows, dimension, seed),
+    }?;
+    let (row_count, tenant_count) = (vectors.settings.row_count, schema.tenant_count.unwrap_or(1));
+    ensure!(
+        row_count / tenant_count >= MIN_ROWS_PER_TENANT,
+        "--tenants is {tenant_count}, but {row_count} rows allow at most {}",
+        row_count / MIN_ROWS_PER_TENANT
+    );
+    vectors.settings.schema = schema;
+    Ok(vectors)
 }
 
 fn merge_records(args: &BenchArgs) -> Result<Report> {
     let records = Record::load_all(&args.merge)?;
     let data = records[0].settings.data;
-    let vectors = create_vectors(args, Some(data.row_count), data.dimension, data.seed)?;
+    let vectors = create_vectors(
+        args,
+        Some(data.row_count),
+        data.dimension,
+        data.seed,
+        data.schema,
+    )?;
     ensure!(
         vectors.settings == data,
-        "the records were made with another --base"
+        "the records were made with another --base or --data"
     );
     Ok(Report::new(&records, &vectors))
 }
@@ -112,11 +131,22 @@ fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
         discover_members: !args.no_discovery,
         fleet_position: None,
     };
+    let schema = Schema {
+        vector_type: args.vector_type,
+        tenant_count: args.tenants,
+        text_bytes: args.text_bytes,
+    };
     let runtime = Runtime::new()?;
     let collection = Collection {
         client: runtime.block_on(Client::connect(&args.url, options.clone()))?,
         name: args.collection.clone(),
-        vectors: Arc::new(create_vectors(args, args.rows, args.dimension, args.seed)?),
+        vectors: Arc::new(create_vectors(
+            args,
+            args.rows,
+            args.dimension,
+            args.seed,
+            schema,
+        )?),
     };
     let row_count = collection.vectors.settings.row_count;
     ensure!(
@@ -149,8 +179,8 @@ async fn prepare_collection(
 ) -> Result<InitialState> {
     let started_at = Instant::now();
     let is_reused = (args.reuse || args.part.is_some()) && collection.exists().await?;
-    let rows = if is_reused {
-        collection.read_existing_rows(part).await?
+    let (rows, max_write_latency) = if is_reused {
+        (collection.read_existing_rows(part).await?, Duration::ZERO)
     } else {
         ensure!(
             args.part.is_none(),
@@ -175,6 +205,7 @@ async fn prepare_collection(
     let load = (!is_reused).then_some(LoadFigures {
         load_seconds,
         load_rows_per_second,
+        load_write_max_ms: max_write_latency.as_secs_f64() * 1000.0,
     });
     Ok(InitialState { rows, token, load })
 }
@@ -231,7 +262,7 @@ fn run_workload(
     let live_versions = state.rows.iter().filter_map(|row| row.get_version());
     // Every run has new traffic, also on a reused collection.
     let schedule = Schedule::new(&settings, part, live_versions, rand::random());
-    let monitor = Monitor::new(part, settings.data.get_row_limit(), state.rows);
+    let monitor = Monitor::new(part, settings.data, state.rows);
     let total_seconds = f64::from(args.warmup + args.duration);
     monitor.reserve_capacity(
         (1.1 * get_peak_rate(args, args.write_rate, part) * total_seconds) as usize,
@@ -242,7 +273,7 @@ fn run_workload(
         options.clone(),
     );
     for worker_index in 0..worker_count as u32 {
-        options.fleet_position = Some(FleetPosition {
+        options.fleet_position = (!args.no_fleet_position).then_some(FleetPosition {
             index: part.index * worker_count as u32 + worker_index,
             count: part.count * worker_count as u32,
         });
@@ -262,10 +293,12 @@ fn run_workload(
         monitor,
         initial_token: state.token,
         worker_count,
+        samples_per_window: args.recall_samples,
         session_count: settings.get_session_count(part),
         started_at: convert_start_time(settings.start_at)?,
     });
-    let (queues, workers): (Vec<_>, Vec<_>) = (connections.into_iter())
+    let (queues, workers): (Vec<_>, Vec<_>) = connections
+        .into_iter()
         .map(|connection| {
             let ((queue, jobs), run) = (mpsc::unbounded_channel(), Arc::clone(&run));
             (
@@ -293,7 +326,8 @@ fn run_workload(
     sleep_until(started_at + end);
     eprintln!("measurement finished");
     let (resources, after) = (meter.measure_use(), count_extra_attempts());
-    let outcomes: Vec<_> = (workers.into_iter())
+    let outcomes: Vec<_> = workers
+        .into_iter()
         .map(|worker| worker.join().unwrap_or_else(|panic| resume_unwind(panic)))
         .collect();
     let merge_second =

@@ -80,8 +80,9 @@ impl Schedule {
             revisions[part.get_position(version.row)] = version.revision;
             is_live[part.get_position(version.row)] = true;
         }
-        let (live_rows, absent_rows): (Vec<_>, Vec<_>) =
-            (part.iter_rows(row_limit)).partition(|&row| is_live[part.get_position(row)]);
+        let (live_rows, absent_rows): (Vec<_>, Vec<_>) = part
+            .iter_rows(row_limit)
+            .partition(|&row| is_live[part.get_position(row)]);
         let follow_up_rate = (settings.search_rate * FOLLOW_UP_FRACTION).min(settings.write_rate);
         let total_rate = settings.search_rate - follow_up_rate + settings.write_rate;
         let nominal_row_count = f64::from(settings.data.row_count / part.count).max(1.0);
@@ -116,7 +117,9 @@ impl Schedule {
             self.live_rows.push(row);
             row
         } else if is_delete {
-            let row = (self.live_rows).swap_remove(self.rng.random_range(0..live_count));
+            let row = self
+                .live_rows
+                .swap_remove(self.rng.random_range(0..live_count));
             self.absent_rows.push_back(row);
             row
         } else if choice == 2 {
@@ -145,7 +148,9 @@ impl Iterator for Schedule {
         let action = if self.rng.random_bool(self.write_probability) {
             Action::Write {
                 write: self.draw_write(),
-                follow_up_delay: (self.rng.random_bool(self.follow_up_probability))
+                follow_up_delay: self
+                    .rng
+                    .random_bool(self.follow_up_probability)
                     .then(|| MAX_FOLLOW_UP_DELAY.mul_f64(self.rng.random())),
             }
         } else {

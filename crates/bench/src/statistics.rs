@@ -32,7 +32,9 @@ impl From<Vec<(u64, u64)>> for Latencies {
 
 impl From<Latencies> for Vec<(u64, u64)> {
     fn from(latencies: Latencies) -> Self {
-        (latencies.0.iter_recorded())
+        latencies
+            .0
+            .iter_recorded()
             .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
             .collect()
     }
@@ -40,7 +42,8 @@ impl From<Latencies> for Vec<(u64, u64)> {
 
 impl Latencies {
     fn record_count(&mut self, microseconds: u64, count: u64) {
-        (self.0.record_n(microseconds.min(u32::MAX.into()), count))
+        self.0
+            .record_n(microseconds.min(u32::MAX.into()), count)
             .expect("the histogram resizes itself");
     }
 
@@ -75,8 +78,12 @@ pub(crate) struct Interval {
     pub writes: Latencies,
     /// Failed requests by kind and error code, such as "search NOT_READY".
     pub failures: BTreeMap<String, u64>,
+    /// Failed and late requests by their cause.
+    pub causes: BTreeMap<String, u64>,
     /// Successful searches by the node that served them.
     pub served_by: BTreeMap<String, u64>,
+    /// The longest time from a request's scheduled send until its thread reached it.
+    pub max_send_delay: Duration,
 }
 
 pub(crate) fn add_count(counts: &mut BTreeMap<String, u64>, key: &str, count: u64) {
@@ -86,7 +93,48 @@ pub(crate) fn add_count(counts: &mut BTreeMap<String, u64>, key: &str, count: u6
     }
 }
 
+/// Replaces each number that starts a word by `N`, so that messages of one cause are equal.
+fn mask_numbers(message: &str) -> String {
+    let words = message.split(' ').map(|word| {
+        let text = word.trim_start_matches(['(', '"']);
+        let is_number = text.starts_with(|character: char| character.is_ascii_digit());
+        if is_number { "N" } else { word }
+    });
+    Vec::from_iter(words).join(" ")
+}
+
 impl Interval {
+    /// Records a failed request. `kind` is "search" or "write".
+    pub fn record_failure(&mut self, kind: &str, code: &str, message: &str) {
+        let key = format!("{kind} {code}");
+        add_count(&mut self.failures, &key, 1);
+        add_count(
+            &mut self.causes,
+            &format!("{key}: {}", mask_numbers(message)),
+            1,
+        );
+    }
+
+    /// Records why a successful request was late, if it was. `response_time` counts from the actual
+    /// send, and `latency` from the scheduled one.
+    pub fn record_lateness(
+        &mut self,
+        kind: &str,
+        latency: Duration,
+        response_time: Duration,
+        server: &str,
+    ) {
+        if response_time > LATENCY_TARGET {
+            add_count(
+                &mut self.causes,
+                &format!("{kind} answered late by {server}"),
+                1,
+            );
+        } else if latency > LATENCY_TARGET {
+            add_count(&mut self.causes, &format!("{kind} sent late"), 1);
+        }
+    }
+
     pub fn merge_all<'a>(intervals: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut total = Self::default();
         for interval in intervals {
@@ -95,6 +143,10 @@ impl Interval {
             for (key, &count) in &interval.failures {
                 add_count(&mut total.failures, key, count);
             }
+            for (key, &count) in &interval.causes {
+                add_count(&mut total.causes, key, count);
+            }
+            total.max_send_delay = total.max_send_delay.max(interval.max_send_delay);
             for (key, &count) in &interval.served_by {
                 add_count(&mut total.served_by, key, count);
             }
@@ -108,5 +160,28 @@ impl Interval {
 
     pub fn count_requests(&self) -> u64 {
         self.searches.get_count() + self.writes.get_count() + self.count_failures()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn causes_separate_refusals_slow_servers_and_late_sends() {
+        let mut intervals = [Interval::default(), Interval::default()];
+        let [fast, slow] = [5, 80].map(Duration::from_millis);
+        intervals[0].record_failure("write", "OVERLOADED", "r1 is 120 ms behind");
+        intervals[1].record_failure("write", "OVERLOADED", "r1 is 95 ms behind");
+        intervals[0].record_lateness("search", fast, fast, "r0");
+        intervals[0].record_lateness("search", slow, fast, "r0");
+        intervals[1].record_lateness("search", slow, slow, "r2");
+        let expected = [
+            ("search answered late by r2", 1),
+            ("search sent late", 1),
+            ("write OVERLOADED: r1 is N ms behind", 2),
+        ];
+        let expected = expected.map(|(cause, count)| (cause.to_owned(), count));
+        assert_eq!(Interval::merge_all(&intervals).causes, expected.into());
     }
 }

@@ -31,7 +31,9 @@ impl Transport {
             Protocol::Http => {
                 let (members, status) =
                     (client.list_members(), client.get_status(&Route::Any).await?);
-                let index_nodes = (status.index_nodes.iter())
+                let index_nodes = status
+                    .index_nodes
+                    .iter()
                     .filter(|node| node.is_ready && options.discover_members);
                 let mut urls: Vec<_> = index_nodes.map(|node| node.url.as_str()).collect();
                 if urls.is_empty() {

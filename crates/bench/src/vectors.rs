@@ -1,6 +1,6 @@
 //! The vector of every row version and query, derived from numbers and never stored.
 //!
-//! Without files, each vector is a new draw from the synthetic generator. With files, loaded rows
+//! Without files, each vector is a new draw from a synthetic generator. With files, loaded rows
 //! come from the file and new ones mix three similar rows of it.
 
 use std::path::Path;
@@ -9,11 +9,11 @@ use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
-use tidegate_dataset::{Generator, Matrix, read_npy};
+use tidegate_dataset::{Generator, Matrix, TextLikeGenerator, read_npy};
 use tidegate_kernels::{compute_dot, normalize};
 
 use crate::neighborhoods::order_by_similarity;
-use crate::rows::Version;
+use crate::rows::{Schema, Version};
 
 const DEFAULT_ROW_COUNT: u32 = 3_000_000;
 const MIN_ROW_COUNT: usize = 1000;
@@ -34,8 +34,9 @@ pub(crate) struct DataSettings {
     pub row_count: u32,
     pub dimension: u32,
     pub seed: u64,
-    /// CRC-32 of the first row of the base file, if there is one.
+    /// CRC-32 of the first row of the base file, or of the name of a distribution other than the default.
     pub base_checksum: Option<u32>,
+    pub schema: Schema,
 }
 
 impl DataSettings {
@@ -47,6 +48,7 @@ impl DataSettings {
 
 enum Source {
     Synthetic(Generator),
+    TextLike(TextLikeGenerator),
     File { base: Matrix, order: Vec<u32> },
 }
 
@@ -63,11 +65,30 @@ impl Vectors {
                 row_count: row_count.unwrap_or(DEFAULT_ROW_COUNT),
                 dimension,
                 seed,
+                schema: Schema::default(),
                 base_checksum: None,
             },
             source: Source::Synthetic(Generator::new(dimension as usize, seed)),
             queries: None,
         }
+    }
+
+    pub fn create_text_like(row_count: Option<u32>, dimension: u32, seed: u64) -> Result<Self> {
+        ensure!(
+            dimension.is_multiple_of(2),
+            "--dimension is {dimension}, but --data text-like requires an even number"
+        );
+        Ok(Self {
+            settings: DataSettings {
+                row_count: row_count.unwrap_or(DEFAULT_ROW_COUNT),
+                dimension,
+                seed,
+                schema: Schema::default(),
+                base_checksum: Some(crc32fast::hash(b"text-like")),
+            },
+            source: Source::TextLike(TextLikeGenerator::new(dimension as usize, seed)),
+            queries: None,
+        })
     }
 
     pub fn read_files(
@@ -99,12 +120,17 @@ impl Vectors {
     }
 
     fn create_from_matrices(base: Matrix, queries: Option<Matrix>, seed: u64) -> Self {
-        let first_row: Vec<_> = (base.get_row(0).iter().flat_map(|x| x.to_le_bytes())).collect();
+        let first_row: Vec<_> = base
+            .get_row(0)
+            .iter()
+            .flat_map(|x| x.to_le_bytes())
+            .collect();
         Self {
             settings: DataSettings {
                 row_count: base.get_row_count() as u32,
                 dimension: base.dimension as u32,
                 seed,
+                schema: Schema::default(),
                 base_checksum: Some(crc32fast::hash(&first_row)),
             },
             source: Source::File {
@@ -127,12 +153,14 @@ impl Vectors {
     fn fill_new_vector(&self, draw: u64, vector: &mut [f32]) {
         let (base, order) = match &self.source {
             Source::Synthetic(generator) => return generator.fill_vector(draw, vector),
+            Source::TextLike(generator) => return generator.fill_vector(draw, vector),
             Source::File { base, order } => (base, order),
         };
         let mut rng = self.create_rng(draw);
         let start = rng.random_range(0..=order.len() - NEIGHBORHOOD_ROW_COUNT);
         let offsets = rand::seq::index::sample_array::<_, 3>(&mut rng, NEIGHBORHOOD_ROW_COUNT);
-        let [a, b, c] = (offsets.expect("a neighborhood has at least 3 rows"))
+        let [a, b, c] = offsets
+            .expect("a neighborhood has at least 3 rows")
             .map(|offset| base.get_row(order[start + offset] as usize));
         // Without this variation the 3,360 mixes of a neighborhood would repeat on small files.
         let weight = MIX_WEIGHTS[1] * rng.random_range(0.95..1.05);
@@ -148,10 +176,11 @@ impl Vectors {
             {
                 vector.copy_from_slice(base.get_row(version.row as usize));
             }
-            _ => {
-                let draw = u64::from(version.revision) << 32 | u64::from(version.row);
-                self.fill_new_vector(draw, vector);
-            }
+            _ => self.fill_new_vector(version.get_draw(), vector),
+        }
+        let vector_type = self.settings.schema.vector_type;
+        for component in vector {
+            *component = vector_type.round_component(*component);
         }
     }
 

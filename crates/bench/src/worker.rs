@@ -18,7 +18,7 @@ use tokio::task::{LocalSet, spawn_local};
 
 use crate::collection::{Collection, create_upsert};
 use crate::record::RunSettings;
-use crate::rows::format_id;
+use crate::rows::{format_id, format_tenant_filter};
 use crate::schedule::{Event, Write};
 use crate::statistics::{Interval, add_count};
 use crate::transport::{Transport, WriteTarget};
@@ -31,8 +31,7 @@ const MAX_IN_FLIGHT: usize = 100_000;
 const MAX_START_DELAY: Duration = Duration::from_millis(DEFAULT_READ_TIMEOUT_MS as u64);
 /// The failure code of such requests.
 const DROPPED: &str = "DROPPED";
-/// Leaves a margin above the 1,000 samples that a window needs.
-const SAMPLES_PER_WINDOW: f64 = 1150.0;
+const DROPPED_MESSAGE: &str = "the load generator did not send the request";
 /// A token is certain to name a row for this long after its commit.
 const OWN_ROW_WINDOW: Duration = Duration::from_secs(2);
 
@@ -45,6 +44,7 @@ pub(crate) struct Run {
     /// history says nothing about earlier watermarks.
     pub initial_token: SessionToken,
     pub worker_count: usize,
+    pub samples_per_window: u32,
     /// The number of sessions on this load machine.
     pub session_count: usize,
     /// The start of the warmup.
@@ -126,7 +126,7 @@ pub(crate) fn execute_jobs(
         seconds: vec![Interval::default(); settings.duration_seconds as usize].into(),
         in_flight_count: 0.into(),
         success_count: 0.into(),
-        sample_stride: ((searches_per_window / SAMPLES_PER_WINDOW) as u64).max(1),
+        sample_stride: ((searches_per_window / f64::from(run.samples_per_window)) as u64).max(1),
         run,
     });
     let (tasks, spawner) = (LocalSet::new(), Rc::clone(&worker));
@@ -148,11 +148,20 @@ impl Worker {
     /// Spawns the job's task, which ends by calling [`Self::finish_request`].
     fn start_job(self: &Rc<Self>, Job { event, request }: Job, elapsed: Duration) {
         self.in_flight_count.update(|count| count + 1);
+        self.update_interval(event, |interval| {
+            interval.max_send_delay = interval
+                .max_send_delay
+                .max(elapsed.saturating_sub(event.time));
+        });
         let is_dropped =
             self.in_flight_count.get() > MAX_IN_FLIGHT || elapsed > event.time + MAX_START_DELAY;
         match request {
-            Request::Write(..) if is_dropped => self.finish_with_failure(event, "write", DROPPED),
-            Request::Search(_) if is_dropped => self.finish_with_failure(event, "search", DROPPED),
+            Request::Write(..) if is_dropped => {
+                self.finish_with_failure(event, "write", DROPPED, DROPPED_MESSAGE)
+            }
+            Request::Search(_) if is_dropped => {
+                self.finish_with_failure(event, "search", DROPPED, DROPPED_MESSAGE)
+            }
             Request::Write(write, sender) => {
                 drop(spawn_local(Rc::clone(self).run_write(event, write, sender)))
             }
@@ -171,16 +180,21 @@ impl Worker {
         (event.time.as_secs() as u32).checked_sub(self.run.settings.warmup_seconds)
     }
 
-    fn finish_request(&self, event: Event, record: impl FnOnce(&mut Interval)) {
+    fn update_interval(&self, event: Event, update: impl FnOnce(&mut Interval)) {
         if let Some(second) = self.get_second(event) {
-            record(&mut self.seconds.borrow_mut()[second as usize]);
+            update(&mut self.seconds.borrow_mut()[second as usize]);
         }
+    }
+
+    fn finish_request(&self, event: Event, record: impl FnOnce(&mut Interval)) {
+        self.update_interval(event, record);
         self.in_flight_count.update(|count| count - 1);
     }
 
-    fn finish_with_failure(&self, event: Event, kind: &str, code: &str) {
-        let key = [kind, code].join(" ");
-        self.finish_request(event, |interval| add_count(&mut interval.failures, &key, 1));
+    fn finish_with_failure(&self, event: Event, kind: &str, code: &str, message: &str) {
+        self.finish_request(event, |interval| {
+            interval.record_failure(kind, code, message)
+        });
     }
 
     fn advance_session(&self, session: &Session, token: &str, timestamp: u64) {
@@ -217,6 +231,7 @@ impl Worker {
         let earlier_write_count = session.finished_write_count.get();
         session.started_write_count.update(|count| count + 1);
         let preceding_timestamp = self.run.monitor.begin_write(write).max(token_timestamp);
+        let sent_at = Instant::now();
         let result = self.transport.write(request).await;
         let received_at = Instant::now();
         session.finished_write_count.update(|count| count + 1);
@@ -234,7 +249,12 @@ impl Worker {
                     Outcome::Refused
                 };
                 self.run.monitor.finish_write(write, outcome);
-                return self.finish_with_failure(event, "write", error.code.as_str());
+                return self.finish_with_failure(
+                    event,
+                    "write",
+                    error.code.as_str(),
+                    &error.message,
+                );
             }
         };
         let commit_timestamp = response.commit_timestamp;
@@ -252,13 +272,23 @@ impl Worker {
             });
         }
         let latency = received_at - (self.run.started_at + event.time);
-        self.finish_request(event, |interval| interval.writes.record(latency));
+        self.finish_request(event, |interval| {
+            interval.writes.record(latency);
+            interval.record_lateness("write", latency, received_at - sent_at, "the cluster");
+        });
     }
 
     async fn run_search(self: Rc<Self>, event: Event, follow_up: Option<FollowUp>) {
         let (session, vectors) = (self.get_session(event), &self.run.collection.vectors);
         let mut scheduled_at = self.run.started_at + event.time;
         let (mut avoided, mut own_write) = (None, None);
+        // A search follows its write's tenant, and otherwise selects one in proportion to its rows.
+        let tenant_row = follow_up
+            .as_ref()
+            .map_or(event.query_draw as u32, |follow_up| {
+                follow_up.write.version.row
+            });
+        let tenant = vectors.settings.schema.get_tenant(tenant_row);
         let query = match follow_up {
             None => vectors.create_query(event.query_draw),
             Some(FollowUp {
@@ -292,17 +322,27 @@ impl Worker {
             collection: self.run.collection.name.clone(),
             vector: query.clone(),
             k: K as u32,
+            filter: tenant.map(format_tenant_filter).unwrap_or_default(),
             options: Some(ReadOptions {
                 token,
                 ..ReadOptions::default()
             }),
             ..SearchRequest::default()
         };
+        let sent_at = Instant::now();
         let response = match self.transport.search(request, avoided).await {
             Ok(response) => response,
-            Err(error) => return self.finish_with_failure(event, "search", error.code.as_str()),
+            Err(error) => {
+                return self.finish_with_failure(
+                    event,
+                    "search",
+                    error.code.as_str(),
+                    &error.message,
+                );
+            }
         };
-        let latency = scheduled_at.elapsed();
+        let received_at = Instant::now();
+        let latency = received_at - scheduled_at;
 
         let (watermark, served_by) = response.receipt.as_ref().map_or((0, ""), |receipt| {
             self.advance_session(session, &receipt.token, receipt.watermark);
@@ -319,6 +359,7 @@ impl Worker {
         let is_sampled = self.success_count.get().is_multiple_of(self.sample_stride);
         let context = SearchContext {
             query: &query,
+            tenant,
             token_timestamp,
             own_row,
             sample_second: self.get_second(event).filter(|_| is_sampled),
@@ -326,6 +367,7 @@ impl Worker {
         self.run.monitor.check_search(&context, &response);
         self.finish_request(event, |interval| {
             interval.searches.record(latency);
+            interval.record_lateness("search", latency, received_at - sent_at, served_by);
             add_count(&mut interval.served_by, served_by, 1);
         });
     }

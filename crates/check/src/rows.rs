@@ -14,10 +14,21 @@ pub type Key = u64;
 pub type Version = u64;
 
 const TOPIC_COUNT: u64 = 48;
+/// One in this many versions has one of [`SHARED_VECTOR_COUNT`] vectors, so that hits tie.
+const SHARED_VECTOR_INTERVAL: u64 = 32;
+const SHARED_VECTOR_COUNT: u64 = 2;
 const GROUP_COUNT: u64 = 8;
 /// The `rank` attribute is uniform below this number.
 pub const RANK_COUNT: u64 = 1000;
 const TAG_COUNT: u64 = 5;
+/// For each tag, its word in the attribute `note`, and another spelling for queries.
+const TAG_WORDS: [(&str, &str); TAG_COUNT as usize] = [
+    ("Café", "CAFE"),
+    ("refund", "Refund"),
+    ("Straße", "strasse"),
+    ("ΟΔΌΣ", "οδος"),
+    ("東", "東"),
+];
 
 /// Returns the row id of `key`.
 pub fn format_id(key: Key) -> String {
@@ -44,13 +55,27 @@ fn generate_component(seed: u64, component: usize) -> f32 {
     (hash_integer(seed, 100 + component as u64) >> 40) as f32 / (1 << 23) as f32 - 1.0
 }
 
-/// Returns the vector of `version`: a point near one of a few topics, with a varying norm.
-pub fn generate_vector(version: Version, dimension: usize) -> Vec<f32> {
-    let topic = u64::MAX - hash_integer(version, 1) % TOPIC_COUNT;
-    let scale = 1.0 + 0.25 * generate_component(version, dimension);
+/// Returns a number that is equal for versions with equal vectors.
+pub fn get_vector_seed(version: Version) -> u64 {
+    if hash_integer(version, 7).is_multiple_of(SHARED_VECTOR_INTERVAL) {
+        (1 << 53) + hash_integer(version, 8) % SHARED_VECTOR_COUNT
+    } else {
+        version
+    }
+}
+
+/// Returns the vector of `version` in a recorded workload, which other versions may share.
+pub fn generate_workload_vector(version: Version, dimension: usize) -> Vec<f32> {
+    generate_vector(get_vector_seed(version), dimension)
+}
+
+/// Returns a vector that no other `seed` gives: a point near one of a few topics, with a varying norm.
+pub fn generate_vector(seed: u64, dimension: usize) -> Vec<f32> {
+    let topic = u64::MAX - hash_integer(seed, 1) % TOPIC_COUNT;
+    let scale = 1.0 + 0.25 * generate_component(seed, dimension);
     (0..dimension)
         .map(|index| {
-            scale * (generate_component(topic, index) + 0.6 * generate_component(version, index))
+            scale * (generate_component(topic, index) + 0.6 * generate_component(seed, index))
         })
         .collect()
 }
@@ -76,23 +101,43 @@ fn get_tags(version: Version) -> [u64; 2] {
     [4, 5].map(|stream| hash_integer(version, stream) % TAG_COUNT)
 }
 
+fn get_query_word(tag: u64) -> &'static str {
+    TAG_WORDS[(tag % TAG_COUNT) as usize].1
+}
+
 fn is_urgent(version: Version) -> bool {
     hash_integer(version, 6).is_multiple_of(4)
 }
 
-/// Returns the attributes of `version`. `urgent` is present in a quarter of the rows.
+/// Returns the attributes of `version`. `urgent` is present in a quarter of the rows, and so is
+/// the top-level name `order.rank`, which hides a different nested value.
 pub fn generate_attributes(version: Version) -> Value {
+    let [first_word, second_word] = get_tags(version).map(|tag| TAG_WORDS[tag as usize].0);
     let mut attributes = json!({
         "version": version,
         "group": format!("group-{}", get_group(version)),
         "rank": get_rank(version),
         "tags": get_tags(version),
+        "note": format!("{first_word}, {second_word}: ORD-{}", get_rank(version)),
         "source": "upsert",
+        "order": {"rank": get_rank(version), "items": get_tags(version).map(|tag| json!({"tag": tag}))},
     });
     if is_urgent(version) {
         attributes["urgent"] = true.into();
+        attributes["order.rank"] = get_rank(version).into();
+        attributes["order"]["rank"] = (RANK_COUNT - 1 - get_rank(version)).into();
     }
     attributes
+}
+
+/// Returns the `text_attributes` of the collections. A change of their order rebuilds the text index.
+pub fn list_text_attributes(is_reversed: bool) -> Vec<String> {
+    let names = if is_reversed {
+        ["unused", "note"]
+    } else {
+        ["note", "unused"]
+    };
+    names.map(str::to_owned).into()
 }
 
 /// Returns the update that turns the attributes of any version into those of `version`. It leaves
@@ -100,6 +145,7 @@ pub fn generate_attributes(version: Version) -> Value {
 pub fn generate_attribute_update(version: Version) -> Value {
     let mut update = generate_attributes(version);
     update["urgent"] = is_urgent(version).then_some(true).into();
+    update["order.rank"] = is_urgent(version).then(|| get_rank(version)).into();
     if let Some(fields) = update.as_object_mut() {
         fields.remove("source");
     }
@@ -125,13 +171,42 @@ impl QueryVector {
     /// Returns the components.
     pub fn generate(self, dimension: usize) -> Vec<f32> {
         match self {
-            Self::EqualTo(version) => generate_vector(version, dimension),
-            Self::Near(version) => generate_vector(version, dimension)
+            Self::EqualTo(version) => generate_workload_vector(version, dimension),
+            Self::Near(version) => generate_workload_vector(version, dimension)
                 .into_iter()
                 .enumerate()
                 .map(|(index, component)| component + 0.15 * generate_component(!version, index))
                 .collect(),
         }
+    }
+}
+
+/// The `text` of a search: the word of one tag, and the order number of one rank.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueryText {
+    /// The tag, if the query has a word.
+    pub tag: Option<u64>,
+    /// The version whose rank is the order number.
+    pub version: Version,
+}
+
+impl QueryText {
+    /// Returns the value of `text.query`.
+    pub fn generate(self) -> String {
+        format!(
+            "{} #{}?",
+            self.tag.map_or("", get_query_word),
+            get_rank(self.version)
+        )
+    }
+
+    /// Returns how often the `note` of `version` has each of the two terms. All notes are equally long.
+    pub fn count_terms(self, version: Version) -> [usize; 2] {
+        let is_queried = |&tag: &u64| self.tag.is_some_and(|queried| queried % TAG_COUNT == tag);
+        [
+            get_tags(version).into_iter().filter(is_queried).count(),
+            (get_rank(version) == get_rank(self.version)).into(),
+        ]
     }
 }
 
@@ -153,16 +228,50 @@ pub enum Filter {
     TagOrUrgent(u64),
     /// Matches rows outside this group and the next, with a rank from 1 to 899 other than 500.
     OutsideGroups(u64),
+    /// Matches rows whose `note` has the words of both tags.
+    Words(u64, u64),
+    /// Matches a group by `$match`, on an attribute without a text index.
+    GroupTerm(u64),
+    /// Matches rows whose `note` has the order number for this rank.
+    OrderNumber(u64),
+    /// Matches the rows of [`Self::RankRange`] through a nested path.
+    NestedRankRange {
+        /// The lowest matching rank.
+        start: u64,
+        /// The first rank above the range.
+        end: u64,
+    },
+    /// Matches rows without this tag, through a path into an array.
+    WithoutNestedTag(u64),
 }
 
 impl Filter {
+    /// Returns a similar filter with a nested path, if there is one. It needs cluster version 4.
+    pub fn to_nested(self) -> Self {
+        match self {
+            Self::RankRange { start, end } => Self::NestedRankRange { start, end },
+            Self::TagOrUrgent(tag) => Self::WithoutNestedTag(tag),
+            _ => self,
+        }
+    }
+
     /// Returns the filter in the API's syntax.
     pub fn to_json(self) -> Value {
         let format_group = |group: u64| format!("group-{}", group % GROUP_COUNT);
         match self {
             Self::Version(version) => json!({"version": {"$eq": version}}),
+            Self::Words(first, second) => {
+                let words = [first, second].map(get_query_word).join(" ");
+                json!({"note": {"$match": words}})
+            }
+            Self::GroupTerm(group) => json!({"group": {"$match": format_group(group)}}),
+            Self::OrderNumber(rank) => json!({"note": {"$match": format!("ord-{rank}")}}),
             Self::Group(group) => json!({"group": format_group(group)}),
             Self::RankRange { start, end } => json!({"rank": {"$gte": start, "$lt": end}}),
+            Self::NestedRankRange { start, end } => {
+                json!({"order.rank": {"$gte": start, "$lt": end}})
+            }
+            Self::WithoutNestedTag(tag) => json!({"order.items.tag": {"$ne": tag % TAG_COUNT}}),
             Self::TagOrUrgent(tag) => json!({"$or": [
                 {"tags": {"$in": [tag % TAG_COUNT]}},
                 {"urgent": {"$exists": true}},
@@ -179,8 +288,17 @@ impl Filter {
     pub fn matches(self, version: Version) -> bool {
         match self {
             Self::Version(expected) => version == expected,
-            Self::Group(group) => get_group(version) == group % GROUP_COUNT,
-            Self::RankRange { start, end } => (start..end).contains(&get_rank(version)),
+            Self::Words(first, second) => [first, second]
+                .iter()
+                .all(|tag| get_tags(version).contains(&(tag % TAG_COUNT))),
+            Self::OrderNumber(rank) => get_rank(version) == rank,
+            Self::Group(group) | Self::GroupTerm(group) => {
+                get_group(version) == group % GROUP_COUNT
+            }
+            Self::RankRange { start, end } | Self::NestedRankRange { start, end } => {
+                (start..end).contains(&get_rank(version))
+            }
+            Self::WithoutNestedTag(tag) => !get_tags(version).contains(&(tag % TAG_COUNT)),
             Self::TagOrUrgent(tag) => {
                 get_tags(version).contains(&(tag % TAG_COUNT)) || is_urgent(version)
             }
@@ -190,6 +308,43 @@ impl Filter {
                     && (1..900).contains(&rank)
                     && rank != 500
             }
+        }
+    }
+}
+
+/// An attribute of [`generate_attributes`] that a search groups by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupBy {
+    /// Has fewer values than most searches ask for.
+    Group,
+    /// Has a value for every few rows.
+    Rank,
+    /// Gives the groups of [`Self::Rank`], through a nested path.
+    NestedRank,
+    /// Has one value, which most rows lack.
+    Urgent,
+}
+
+impl GroupBy {
+    /// Every attribute.
+    pub const ALL: [Self; 4] = [Self::Group, Self::Rank, Self::NestedRank, Self::Urgent];
+
+    /// Returns the value of `group_by`.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Group => "group",
+            Self::Rank => "rank",
+            Self::NestedRank => "order.rank",
+            Self::Urgent => "urgent",
+        }
+    }
+
+    /// Returns a number for the attribute's value in `version`, if that has one.
+    pub fn get_value(self, version: Version) -> Option<u64> {
+        match self {
+            Self::Group => Some(get_group(version)),
+            Self::Rank | Self::NestedRank => Some(get_rank(version)),
+            Self::Urgent => is_urgent(version).then_some(0),
         }
     }
 }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tidegate_client::CredentialArgs;
+use tidegate_client::{CredentialArgs, prefetch_address};
 use tidegate_server::NodeStatus;
 use tidegate_transfer::{STATUS_TIMEOUT, find_single_cluster};
 
@@ -56,13 +56,22 @@ impl NodeArgs {
                 Err(error) => errors.push(format!("{error:#}")),
             }
         }
-        let reports = (answers.iter())
+        let reports = answers
+            .iter()
             .filter_map(|(client, status)| Some((status.cluster_id.clone()?, client.url.as_str())));
         find_single_cluster(reports)?;
         errors.dedup();
-        let selected = (answers.into_iter()).min_by_key(|(_, status)| !has_leader(status));
+        let selected = answers
+            .into_iter()
+            .min_by_key(|(_, status)| (!has_leader(status), is_loading(status)));
         Ok(selected.with_context(|| errors.join("; "))?.0)
     }
+}
+
+/// Returns whether the node is loading its data directory, and so knows no cluster yet.
+pub fn is_loading(status: &NodeStatus) -> bool {
+    let progress = status.catch_up.as_ref();
+    progress.is_some_and(|progress| progress.phase == tidegate_node::StartingNode::PHASE)
 }
 
 /// An index node that is cut off still reports its last `leader_id`, but is not ready.
@@ -111,6 +120,8 @@ impl AdminClient {
 
     async fn send<T: DeserializeOwned>(&self, request: RequestBuilder) -> anyhow::Result<T> {
         let url = &self.url;
+        // A slow name server must not use up the timeouts, which start with `send`.
+        prefetch_address(url).await;
         let response = request.send().await.map_err(|error| {
             let error = anyhow::Error::from(error);
             let cause = error.root_cause();

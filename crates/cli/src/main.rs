@@ -3,6 +3,7 @@
 mod admin_client;
 mod cluster;
 mod demo;
+mod key;
 mod member;
 mod process;
 mod purge;
@@ -11,6 +12,7 @@ mod serve;
 mod shards;
 mod status;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -39,6 +41,9 @@ enum Command {
     /// Add, remove or replace a replica
     #[command(subcommand)]
     Member(member::MemberCommand),
+    /// Create, revoke or list API keys
+    #[command(subcommand)]
+    Key(key::KeyCommand),
     /// Show or change the shards and the index nodes
     #[command(subcommand)]
     Shards(shards::ShardsCommand),
@@ -52,12 +57,14 @@ enum Command {
     Import(tidegate_transfer::ImportArgs),
     /// Write a collection to a JSON Lines, Parquet or .npy file
     Export(tidegate_transfer::ExportArgs),
-    /// Save all collections at one watermark to a file
+    /// Save all collections at one watermark to a file or pipe
     Backup(tidegate_transfer::BackupArgs),
     /// Load a backup into a cluster
     Restore(tidegate_transfer::RestoreArgs),
     /// Load rows, run a write-then-search workload against a cluster and check the answers
     Bench(Box<tidegate_bench::BenchArgs>),
+    /// Estimate the machines of a cluster from a sample of its rows
+    Size(Box<tidegate_sizing::SizeArgs>),
     /// Inject faults into a temporary cluster under load and check every promise
     Check(Box<tidegate_check::CheckArgs>),
 }
@@ -69,6 +76,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => run_async(serve::run(args)),
         Command::Cluster(command) => run_async(cluster::run(command)),
         Command::Member(command) => run_async(member::run(command)),
+        Command::Key(command) => run_async(key::run(command)),
         Command::Shards(command) => run_async(shards::run(command)),
         Command::Status(args) => run_async(status::run(args)),
         Command::Rebuild(args) => run_async(rebuild::run(args)),
@@ -78,10 +86,12 @@ fn main() -> ExitCode {
         Command::Backup(args) => tidegate_transfer::run_backup(args).map(|()| ExitCode::SUCCESS),
         Command::Restore(args) => tidegate_transfer::run_restore(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => tidegate_bench::run(*args),
+        Command::Size(args) => tidegate_sizing::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Check(args) => tidegate_check::run(*args),
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // `eprintln!` would abort if standard error is a closed pipe.
+        writeln!(io::stderr(), "error: {error:#}").ok();
         ExitCode::FAILURE
     })
 }

@@ -87,7 +87,7 @@ pub async fn run(command: MemberCommand) -> anyhow::Result<()> {
         }
     }
     eprintln!(
-        "unless each node's --seeds list the present members, update them and restart the nodes one at a time"
+        "unless each node's seeds list the present members, update them; a node rereads those of its --config file, and --seeds needs a restart"
     );
     Ok(())
 }

@@ -44,7 +44,7 @@ pub fn ignore_hangup_signals() -> io::Result<()> {
     tokio::spawn(async move {
         while hangups.recv().await.is_some() {
             tracing::warn!(
-                "ignoring SIGHUP; restart the node to load new settings or certificates"
+                "ignoring SIGHUP; seeds and certificates are reread every second, and other settings need a restart"
             );
         }
     });

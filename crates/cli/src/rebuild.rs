@@ -11,7 +11,7 @@ use crate::admin_client::NodeArgs;
 pub struct RebuildArgs {
     /// Name of the collection
     collection: String,
-    /// Kind of the new index: graph or partitioned [default: that of new collections]
+    /// Kind of the new index: partitioned, or its alias graph [default: that of new collections]
     #[arg(long, value_name = "KIND")]
     index: Option<String>,
     #[command(flatten)]

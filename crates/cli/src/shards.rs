@@ -55,7 +55,7 @@ pub struct SettingsArgs {
     /// Number of shards, or auto to follow the number of index nodes
     #[arg(long, value_name = "N|auto", value_parser = parse_count)]
     shards: Option<Value>,
-    /// Least copies of each shard in each replica, or auto to use every index node
+    /// Copies of each shard in each replica, or auto to use every index node
     #[arg(long, value_name = "N|auto", value_parser = parse_count)]
     copies: Option<Value>,
     /// How rows are assigned to shards
@@ -114,7 +114,9 @@ fn parse_count(text: &str) -> Result<Value, String> {
 /// Refuses characters that would make a URL name another endpoint.
 fn parse_path_segment(text: &str) -> Result<String, &'static str> {
     let is_valid = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric());
-    (is_valid.then(|| text.to_owned())).ok_or("expected a node id such as i4")
+    is_valid
+        .then(|| text.to_owned())
+        .ok_or("expected a node id such as i4")
 }
 
 pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {

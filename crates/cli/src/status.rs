@@ -11,7 +11,9 @@ use tidegate_core::Timestamp;
 use tidegate_log::{RecoveryCause, format_node_id};
 use tidegate_server::{BuildVersion, NodeStatus, Progress};
 
-use crate::admin_client::{AdminClient, NodeArgs, has_leader};
+use crate::admin_client::{AdminClient, NodeArgs, has_leader, is_loading};
+
+const MAX_PRINTED_INDEXES: usize = 100;
 
 #[derive(Args)]
 pub struct StatusArgs {
@@ -30,8 +32,15 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     let status = client.get_status().await?;
+    if is_loading(&status) {
+        let state = describe_state(&status);
+        return Ok(writeln!(io::stdout(), "{}: {state}", status.node_id)?);
+    }
     // A removed node can list its successor, which has the same id at another URL.
-    let is_member = (status.members.iter()).any(|member| member.node_id == status.node_id)
+    let is_member = status
+        .members
+        .iter()
+        .any(|member| member.node_id == status.node_id)
         && status.recovery_cause != Some(RecoveryCause::NotMember.to_string());
     let get_node_status = async |node_id: &str, url: &str| {
         if node_id == status.node_id && (is_member || is_index_node(&status)) {
@@ -50,7 +59,10 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         Ok(own)
     };
     let member_statuses = join_all(
-        (status.members.iter()).map(|member| get_node_status(&member.node_id, &member.url)),
+        status
+            .members
+            .iter()
+            .map(|member| get_node_status(&member.node_id, &member.url)),
     )
     .await;
 
@@ -63,7 +75,9 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         status.node_id,
         status.cluster_version
     )?;
-    let newest_timestamp = (member_statuses.iter().flatten())
+    let newest_timestamp = member_statuses
+        .iter()
+        .flatten()
         .map(|member| member.applied_timestamp)
         .fold(status.applied_timestamp, Ord::max);
 
@@ -132,7 +146,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
             "MEMORY",
             "RECALL",
         ]);
-        for index in &status.indexes {
+        for index in status.indexes.iter().take(MAX_PRINTED_INDEXES) {
             indexes.add_row([
                 index.collection.clone(),
                 index.name.clone(),
@@ -151,6 +165,9 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
             status.node_id,
             indexes.trim_fmt()
         )?;
+        if let Some(count @ 1..) = status.indexes.len().checked_sub(MAX_PRINTED_INDEXES) {
+            writeln!(output, "and {count} more, which --json lists")?;
+        }
     }
     Ok(())
 }
@@ -172,7 +189,9 @@ fn format_index_nodes(status: &NodeStatus, own_statuses: &[anyhow::Result<NodeSt
         let state = match own_status {
             Ok(own) => {
                 // `own.is_ready` is also false while a shard of other nodes is unavailable.
-                let is_ready = (own.index_nodes.iter())
+                let is_ready = own
+                    .index_nodes
+                    .iter()
                     .any(|entry| entry.node_id == node.node_id && entry.is_ready);
                 describe_readiness(node.is_ready && is_ready).to_owned()
             }

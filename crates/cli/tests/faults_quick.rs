@@ -16,6 +16,11 @@ const MEMBERSHIP_HISTORY_FAULTS: [Fault; 4] = [
     Fault::EarlierMembership,
     Fault::InterruptedRefill,
 ];
+const RECOVERY_FAULTS: [Fault; 3] = [
+    Fault::DiskStall,
+    Fault::ProceedWithout,
+    Fault::ChecksumDispute,
+];
 
 fn create_workload_options(seed: u64) -> WorkloadOptions {
     WorkloadOptions {
@@ -27,7 +32,6 @@ fn create_workload_options(seed: u64) -> WorkloadOptions {
         dimension: 64,
         collection_prefix: "check".into(),
         recorder: 0,
-        has_version_1_nodes: false,
     }
 }
 
@@ -76,11 +80,13 @@ async fn check_long_vectors(cluster: ClusterOptions, seed: u64, faults: &[Fault]
     check_workload(cluster, workload, faults).await
 }
 
-/// Runs every third kind of fault that needs no shards or growth, starting with `first_index`.
+/// Runs every third kind of fault that needs no shards, growth or operator, starting with `first_index`.
 async fn check_long_vector_faults(first_index: usize) -> Result<()> {
     let mut faults = Vec::from(<Fault as clap::ValueEnum>::value_variants());
     faults.retain(|fault| !matches!(fault, Fault::Reshard | Fault::IndexNodeChange));
-    faults.retain(|fault| !MEMBERSHIP_HISTORY_FAULTS.contains(fault));
+    faults.retain(|fault| {
+        !MEMBERSHIP_HISTORY_FAULTS.contains(fault) && !RECOVERY_FAULTS.contains(fault)
+    });
     faults.retain(|&fault| {
         cfg!(target_os = "linux") || !matches!(fault, Fault::PowerLoss | Fault::RestartWithZoneDown)
     });
@@ -249,7 +255,9 @@ async fn keeps_promises_through_lost_and_old_disks() -> Result<()> {
 #[tokio::test]
 async fn keeps_promises_through_space_limits_and_purges() -> Result<()> {
     let mut cluster = ClusterOptions::new(BINARY, 3);
-    (cluster.arguments).push("--deleted-data-retention-s=3".to_owned());
+    cluster
+        .arguments
+        .push("--deleted-data-retention-s=3".to_owned());
     let faults = [Fault::MemoryLimit, Fault::DiskLimit, Fault::FullRestart];
     check_cluster(cluster, 31, &faults.repeat(2)).await
 }
@@ -274,6 +282,14 @@ async fn loses_no_acknowledged_write_in_power_loss() -> Result<()> {
 #[tokio::test]
 async fn keeps_promises_through_membership_changes() -> Result<()> {
     check_faults(3, 9, &[Fault::MembershipChange; 3]).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn keeps_promises_through_interrupted_transfers() -> Result<()> {
+    let mut faults = vec![Fault::InterruptedTransfer; 4];
+    faults.push(Fault::PowerLoss);
+    check_long_vectors(ClusterOptions::new(BINARY, 3), 50, &faults).await
 }
 
 /// The node first grows to three. With the default retention, its refill replays the one-voter membership.
@@ -371,4 +387,9 @@ async fn sharded_cluster_keeps_promises_at_768_dimensions() -> Result<()> {
     let cluster = ClusterOptions::new(BINARY, 3).with_shards(2, 1);
     let faults = [Fault::Reshard, Fault::IndexNodeChange, Fault::BitFlip];
     check_long_vectors(cluster, 23, &faults).await
+}
+
+#[tokio::test]
+async fn keeps_promises_through_a_stalled_disk_a_forced_recovery_and_a_dispute() -> Result<()> {
+    check_faults(3, 51, &RECOVERY_FAULTS).await
 }

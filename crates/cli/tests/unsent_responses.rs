@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use tidegate_check::cluster::{ClusterOptions, LocalCluster};
 use tidegate_check::wait::wait_until;
 use tidegate_client::{Client, ClientOptions, ErrorCode, Metric};
-use tidegate_log::{LogConfig, Member};
-use tidegate_node::{Node, NodeConfig, NodeRole, ResponseCharge};
+use tidegate_log::Member;
+use tidegate_node::{NodeConfig, NodeRole, ResponseCharge, StartingNode};
 use tidegate_proto::{GetRequest, Operation, Upsert};
 
 #[tokio::test]
@@ -18,7 +18,9 @@ async fn index_node_refuses_a_large_response_beyond_the_limit() -> Result<()> {
     let session = Client::new([url], ClientOptions::default())?.create_session();
     let ids = Vec::from_iter((0..8).map(|id: u32| id.to_string()));
     wait_until("the rows to be saved", async || {
-        (session.create_collection("notes", DIMENSION, Metric::L2)).await?;
+        session
+            .create_collection("notes", DIMENSION, Metric::L2)
+            .await?;
         let upserts = ids.iter().map(|id| Upsert {
             id: id.clone(),
             vector: vec![1.0; DIMENSION as usize],
@@ -29,7 +31,7 @@ async fn index_node_refuses_a_large_response_beyond_the_limit() -> Result<()> {
     .await?;
 
     let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
-    let node = Node::start(NodeConfig {
+    let node = StartingNode::new(NodeConfig {
         role: NodeRole::Index {
             number: 0,
             has_fixed_replica: false,
@@ -43,16 +45,18 @@ async fn index_node_refuses_a_large_response_beyond_the_limit() -> Result<()> {
         seed_urls: vec![url.clone()],
         thread_count: 1,
         cluster_secret: None,
-        log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+        log_retention_bytes: None,
         deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
         forwarding: Default::default(),
         shard_api_key: None,
-    })
+    })?
+    .load_node()
     .await?;
     let request = GetRequest {
         collection: "notes".into(),
         ids: ids.clone(),
         options: None,
+        ..Default::default()
     };
     let get_rows =
         async || GetRequest::unwrap_response(node.execute(request.clone().into_body()).await);

@@ -41,8 +41,9 @@ impl SeedState {
             Some((_, id)) => *id = reported_id.or(*id),
             None => self.reports.push((url.to_owned(), reported_id)),
         }
-        let is_unanimous =
-            (self.find_most_frequent_id()).is_some_and(|(_, count)| count == self.seed_count);
+        let is_unanimous = self
+            .find_most_frequent_id()
+            .is_some_and(|(_, count)| count == self.seed_count);
         if self.is_provisional
             && reported_id.is_some()
             && (reported_id == self.cluster_id || is_unanimous)
@@ -54,18 +55,22 @@ impl SeedState {
     /// Returns the most frequently reported id and its count, unless another is as frequent.
     fn find_most_frequent_id(&self) -> Option<(u64, usize)> {
         let ids = self.reports.iter().filter_map(|(_, id)| *id);
-        let counts = (ids.clone()).map(|id| (id, ids.clone().filter(|other| *other == id).count()));
+        let counts = ids
+            .clone()
+            .map(|id| (id, ids.clone().filter(|other| *other == id).count()));
         let (id, count) = counts.clone().max_by_key(|&(_, count)| count)?;
-        (counts
+        counts
             .filter(|other| other.1 == count)
-            .all(|other| other.0 == id))
-        .then_some((id, count))
+            .all(|other| other.0 == id)
+            .then_some((id, count))
     }
 
     fn is_decided(&self) -> bool {
         self.cluster_id.is_some()
             || self.reports.len() >= self.seed_count
-            || (self.find_most_frequent_id()).is_some_and(|(_, count)| 2 * count > self.seed_count)
+            || self
+                .find_most_frequent_id()
+                .is_some_and(|(_, count)| 2 * count > self.seed_count)
     }
 }
 

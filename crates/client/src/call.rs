@@ -3,7 +3,7 @@
 //! | Event | Read | Write | Uses the budget |
 //! |---|---|---|---|
 //! | Connection lost or refused | Another node | Another node | No |
-//! | No answer | Hedge on a node that is not slow | Copy to a new leader | Reads only |
+//! | No answer | Hedge on a node that is not slow | Copy to a new leader, unless a slow upload will end in time | Reads only |
 //! | `NOT_READY` | Another node | | Yes |
 //! | `OVERLOADED` | Another node, then after the hint | Retry after the hint | Yes |
 //! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
@@ -26,7 +26,8 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::Operation;
 
 use crate::cluster::{Cluster, Node, NodeList, RequestKind};
-use crate::peer::is_local_refusal;
+use crate::repeats::is_credential_refusal;
+use crate::upload::MAX_REPORT_GAP;
 use crate::write_admission::WritePermit;
 use crate::{PendingResponse, Route};
 
@@ -44,7 +45,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(320);
 /// One more than the usual limit, for a read whose other attempts are all on silent nodes. It is
 /// exceeded only once those are unreachable.
 const MAX_READ_ATTEMPTS: usize = 4;
-const MAX_DOWNLOAD_STALL: Duration = Duration::from_secs(1);
+const MAX_TRANSFER_STALL: Duration = Duration::from_secs(1);
 /// A younger download's rate may be that of an initial burst, so it is not compared.
 const MIN_RATE_SAMPLE_TIME: Duration = Duration::from_millis(50);
 
@@ -119,7 +120,7 @@ impl<'a, O: Operation> Call<'a, O> {
         }
     }
 
-    /// Sends every copy without a timeout, and lets those that are running outlast the deadline.
+    /// Leaves the timeout of every copy as it is, and lets those that are running outlast the deadline.
     pub fn relax_deadline(&mut self) {
         self.is_deadline_strict = false;
         self.settings.set_timeout_ms = |_, _| {};
@@ -128,7 +129,9 @@ impl<'a, O: Operation> Call<'a, O> {
     /// Returns the first final response to the pending attempts, unless their nodes stop answering.
     async fn finish_attempts(mut self) -> Result<O::Response> {
         while !self.attempts.is_empty() {
-            let nodes: NodeList = (self.attempts.iter_targets())
+            let nodes: NodeList = self
+                .attempts
+                .iter_targets()
                 .map(|target| Arc::clone(&target.node))
                 .collect();
             let silences = Vec::from_iter(
@@ -138,8 +141,11 @@ impl<'a, O: Operation> Call<'a, O> {
             );
             let silence = pin!(join_all(silences).map(drop));
             match self.attempts.wait_for_response(silence).await {
-                Some((_, Err(error))) if error.code.is_retryable() => self.last_error = Some(error),
-                Some((_, result)) => return result,
+                Some((_, Err(error))) if error.code.is_retryable() => {
+                    self.has_uncertain_attempt |= error.code == ErrorCode::OutcomeUnknown;
+                    self.last_error = Some(error);
+                }
+                Some((_, result)) => return result.map_err(|error| self.convert_refusal(error)),
                 None => break,
             }
         }
@@ -151,7 +157,9 @@ impl<'a, O: Operation> Call<'a, O> {
             true => None,
             false => Some(self.admit_write().await?),
         };
-        let start = (write_permit.as_ref()).map_or(self.started_at, |permit| permit.admitted_at);
+        let start = write_permit
+            .as_ref()
+            .map_or(self.started_at, |permit| permit.admitted_at);
         let check_time = self.send_first_attempt(start).await?;
         let mut timer = pin!(tokio::time::sleep_until(self.limit_wait(check_time)));
         loop {
@@ -166,9 +174,9 @@ impl<'a, O: Operation> Call<'a, O> {
                             .record_success(permit, now);
                     }
                     if self.is_read() {
-                        attempt.target.record_answer(self.started_at);
+                        attempt.target.record_answer(now);
                         let policy = &mut self.cluster.lock().retry_policy;
-                        (self.attempts).record_latencies(
+                        self.attempts.record_latencies(
                             Some(&attempt),
                             policy.get_hedge_delay(),
                             now,
@@ -236,7 +244,8 @@ impl<'a, O: Operation> Call<'a, O> {
     ) -> Option<Target> {
         let node = cluster.select_node(self.settings.kind, self.settings.route, excluded, now)?;
         let is_counted = self.is_read() || *self.settings.route == Route::Balanced;
-        (node.reads_in_flight).fetch_add(is_counted.into(), Ordering::Relaxed);
+        node.reads_in_flight
+            .fetch_add(is_counted.into(), Ordering::Relaxed);
         Some(Target {
             node,
             is_counted,
@@ -244,10 +253,35 @@ impl<'a, O: Operation> Call<'a, O> {
         })
     }
 
+    /// If a node pauses during a transfer, the next attempt still has most of the timeout.
+    fn get_stall_limit(&self) -> Duration {
+        MAX_TRANSFER_STALL.min((self.deadline - self.started_at) / 4)
+    }
+
+    /// Returns whether a pending attempt is arriving slowly, but leaves a tenth of the timeout for
+    /// the commit. A copy might share its link.
+    fn has_timely_upload(&self, now: Instant) -> bool {
+        let available_time =
+            (self.deadline - now).saturating_sub((self.deadline - self.started_at) / 10);
+        self.attempts.iter_targets().any(|target| {
+            let estimate_time = |id| target.connection.estimate_upload_time(id);
+            target.connection.is_uploading(self.get_stall_limit(), now)
+                && target
+                    .attempt_id
+                    .and_then(estimate_time)
+                    .is_some_and(|time| time < available_time)
+        })
+    }
+
+    /// Returns whether `target` is as busy with a slow upload as a pending attempt's node is.
+    fn is_equally_congested(&self, target: &Target, now: Instant) -> bool {
+        let is_uploading = |target: &Target| target.connection.is_uploading(MAX_REPORT_GAP, now);
+        is_uploading(target) && self.attempts.iter_targets().any(is_uploading)
+    }
+
     /// Cancels duplicate downloads. Returns whether one will end before the deadline.
     fn keep_fastest_download(&mut self, now: Instant) -> bool {
-        // If the node has paused, a hedge still has most of the timeout.
-        let stall_limit = MAX_DOWNLOAD_STALL.min((self.deadline - self.started_at) / 4);
+        let stall_limit = self.get_stall_limit();
         let estimate_end = |target: &Target| {
             let download = target.connection.get_download()?;
             let is_active =
@@ -262,7 +296,8 @@ impl<'a, O: Operation> Call<'a, O> {
         downloads.retain(|&(_, started_at, _)| now >= started_at + MIN_RATE_SAMPLE_TIME);
         downloads.sort_by_key(|&(end_time, ..)| end_time);
         for (.., node) in downloads.iter().skip(1) {
-            (self.attempts).retain_targets(|target| !Arc::ptr_eq(&target.node, node));
+            self.attempts
+                .retain_targets(|target| !Arc::ptr_eq(&target.node, node));
             // If they shared a link, the remaining download needs this time to show its full rate.
             self.repeat_time = Some(now + stall_limit);
         }
@@ -274,11 +309,10 @@ impl<'a, O: Operation> Call<'a, O> {
             return None;
         }
         let delay = cluster.retry_policy.get_hedge_delay();
-        // A node that has answered later searches is waiting for another shard, and hedges that itself.
-        let is_coordinated = matches!(self.settings.kind, RequestKind::ShardSearch(..))
-            && (self.attempts.iter_targets())
-                .all(|target| target.has_answered_after(self.started_at));
-        if is_coordinated && now < self.started_at + 2 * delay {
+        // On a node that keeps answering, the read is long, is next in a queue, or waits for a write or
+        // a shard. Another node would most likely answer later, so the hedge waits twice as long.
+        let is_progressing = |target: &Target| target.has_answered_after(now - delay / 2);
+        if now < self.started_at + 2 * delay && self.attempts.iter_targets().all(is_progressing) {
             return None;
         }
         let excluded = cluster.iter_slow_nodes(now).chain(&self.tried_nodes);
@@ -304,7 +338,8 @@ impl<'a, O: Operation> Call<'a, O> {
         if is_full {
             return candidate.filter(|_| try_admit());
         }
-        (self.attempts).select_hedge_target(candidate, delay, now, try_admit)
+        self.attempts
+            .select_hedge_target(candidate, delay, now, try_admit)
     }
 
     fn forget_ended_attempts(&mut self) {
@@ -415,9 +450,13 @@ impl<'a, O: Operation> Call<'a, O> {
             })
         } else if self.is_read() {
             self.select_hedge_target(&mut cluster, now)
-        } else if cluster.should_fail_over(self.settings.route, &self.tried_nodes, now) {
+        } else if cluster.should_fail_over(self.settings.route, &self.tried_nodes, now)
+            && !self.has_timely_upload(now)
+        {
+            let node = self.select_node(&mut cluster, now);
+            let node = node.filter(|target| !self.is_equally_congested(target, now));
             // The limit on attempts must not leave the write on paused nodes.
-            self.select_node(&mut cluster, now).filter(|target| {
+            node.filter(|target| {
                 !self.attempts.is_full()
                     || cluster.is_leader(&target.node)
                     || (cluster.is_serving(&target.node)
@@ -490,12 +529,7 @@ impl<'a, O: Operation> Call<'a, O> {
     /// A node that refuses the credentials or the token says nothing about other copies. Nor does an
     /// expired `request_id`: a clock can jump between two copies.
     fn convert_refusal(&self, error: Error) -> Error {
-        use ErrorCode::{InvalidToken, PermissionDenied, RequestExpired, Unauthenticated};
-        let is_node_local = matches!(
-            error.code,
-            InvalidToken | PermissionDenied | RequestExpired | Unauthenticated
-        );
-        if is_node_local || is_local_refusal(&error) {
+        if is_credential_refusal(&error) || error.code == ErrorCode::RequestExpired {
             self.account_for_other_copies(error)
         } else {
             error
@@ -547,6 +581,45 @@ mod tests {
 
     use super::*;
     use crate::client::renew_old_request_id;
+
+    /// The test never yields, so no node connects or answers.
+    #[tokio::test]
+    async fn write_is_copied_only_if_its_upload_is_late_and_another_link_is_free() {
+        // At 500,000 bytes a second, the write takes 6 of its 10 s.
+        for (bytes_per_second, report_age_ms, is_shared, expected_count) in [
+            (500_000, 0, false, 1),
+            (500_000, 1500, false, 2),
+            (100_000, 0, false, 2),
+            (100_000, 0, true, 1),
+        ] {
+            let urls = ["http://127.0.0.1:1", "http://127.0.0.1:2"].map(String::from);
+            let cluster =
+                Mutex::new(Cluster::new(&urls, Default::default(), Instant::now()).unwrap());
+            let request = WriteRequest {
+                collection: "x".repeat(3_000_000),
+                ..WriteRequest::default()
+            };
+            let settings = CallSettings {
+                route: &Route::Any,
+                kind: RequestKind::Write,
+                timeout_ms: 10_000,
+                set_timeout_ms: |_, _| {},
+                renew_request_id: None,
+            };
+            let mut call = Call::<WriteRequest>::new(&cluster, request, settings);
+            let start = call.started_at;
+            call.send_next_attempt(start);
+            for node in cluster.lock().get_nodes() {
+                if is_shared || Arc::ptr_eq(&node, &call.tried_nodes[0]) {
+                    let mut upload = node.connection.lock_upload();
+                    upload.record_report(0, start);
+                    upload.record_report(bytes_per_second, start + Duration::from_secs(1));
+                }
+            }
+            call.send_next_attempt(start + Duration::from_millis(1000 + report_age_ms));
+            assert_eq!(call.attempts.iter_targets().len(), expected_count);
+        }
+    }
 
     #[tokio::test]
     async fn old_request_id_is_renewed_only_if_no_copy_can_apply() {

@@ -76,7 +76,11 @@ async fn call_node(
     metadata.insert(PROXY_METADATA_KEY, AsciiMetadataValue::from_static("true"));
     let frames = tokio_stream::once(RequestFrame { requests });
     let call = tonic::Request::from_parts(metadata, Default::default(), frames);
-    let mut inbound = (client.multiplex(call).await.map_err(convert_status)?).into_inner();
+    let mut inbound = client
+        .multiplex(call)
+        .await
+        .map_err(convert_status)?
+        .into_inner();
     let mut answer = None;
     while let Some(mut frame) = inbound.message().await.map_err(convert_status)? {
         answer = answer.or(frame.responses.pop().and_then(|response| response.body));

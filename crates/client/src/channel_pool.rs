@@ -43,7 +43,9 @@ impl PooledChannel {
             return None;
         }
         let byte_count = request_bytes.clamp(MIN_CALL_BYTES, MAX_CALL_BYTES) as u32;
-        let permit = (Arc::clone(&self.capacity).try_acquire_many_owned(byte_count)).ok()?;
+        let permit = Arc::clone(&self.capacity)
+            .try_acquire_many_owned(byte_count)
+            .ok()?;
         self.call_count.fetch_add(1, Ordering::Relaxed);
         Some(ChannelLease {
             _permit: permit,
@@ -91,8 +93,9 @@ impl ChannelPool {
         }
         let mut channels = self.extra_channels.lock().await;
         channels.retain(|channel| channel.strong_count() > 0);
-        if let Some(lease) =
-            (channels.iter()).find_map(|channel| channel.upgrade()?.try_lease(request_bytes))
+        if let Some(lease) = channels
+            .iter()
+            .find_map(|channel| channel.upgrade()?.try_lease(request_bytes))
         {
             return Ok(lease);
         }
@@ -131,7 +134,10 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let channel = open_channel(&url, &Default::default()).unwrap();
         let pool = ChannelPool::new(url, Default::default(), channel);
-        (pool.first_channel.lock().call_count).store(MAX_CALL_COUNT - 1, Ordering::Relaxed);
+        pool.first_channel
+            .lock()
+            .call_count
+            .store(MAX_CALL_COUNT - 1, Ordering::Relaxed);
         let lease_channel = async || Arc::downgrade(&pool.lease_channel(1).await.unwrap().pooled);
         let (original, replacement) = (lease_channel().await, lease_channel().await);
         assert!(!original.ptr_eq(&replacement));

@@ -17,7 +17,7 @@ use crate::call::{Call, CallSettings};
 use crate::cluster::{Cluster, RequestKind};
 use crate::placements::Placements;
 use crate::repeats::account_for_earlier_calls;
-use crate::subset::RingArc;
+use crate::subset::Subset;
 use crate::{ClusterBinding, Connection, ConnectionOptions, FleetPosition, Session};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -26,6 +26,8 @@ const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const LAYOUT_DISCOVERY_INTERVAL: Duration = Duration::from_millis(100);
 const PLACEMENT_TIMEOUT_MS: u32 = 5000;
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
+/// Applies after a client has changed its index nodes. Their reports show that by then.
+const REBALANCING_DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
 /// About half of the time after which the cluster refuses a `request_id`.
 const REQUEST_ID_RENEWAL_AGE: Duration = Duration::from_secs(60);
 
@@ -38,7 +40,7 @@ pub struct ClientOptions {
     pub zone: Option<String>,
     /// Whether to use every member of the cluster (the default) or only the given URLs.
     pub discover_members: bool,
-    /// Spreads the clients of a sharded cluster evenly over its index nodes, instead of at random.
+    /// Spreads the clients of a sharded cluster evenly over its index nodes from their first search.
     pub fleet_position: Option<FleetPosition>,
 }
 
@@ -56,7 +58,7 @@ impl Default for ClientOptions {
 /// Restricts the nodes to which a request is sent. The node may still forward it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Route {
-    /// The leader for a write, and the better of two eligible nodes for a read.
+    /// Usually the leader for a write, and the better of two eligible nodes for a read.
     #[default]
     Any,
     /// Only the node with this id.
@@ -102,9 +104,17 @@ pub struct Client {
 /// They have a router of their own, because their watermarks always trail those of the log nodes.
 struct IndexNodes {
     options: ClientOptions,
-    arc: RingArc,
+    selection: Mutex<Selection>,
     subset: OnceLock<Mutex<Cluster>>,
     placements: Placements,
+}
+
+/// What the last list of the index nodes has decided.
+struct Selection {
+    subset: Subset,
+    selected_at: Instant,
+    /// The searches until then.
+    search_count: u64,
 }
 
 impl Client {
@@ -122,12 +132,18 @@ impl Client {
         if urls.is_empty() {
             return Err(Error::invalid_argument("urls must not be empty"));
         }
-        (options.connection.cluster).get_or_insert_with(|| ClusterBinding::from_seeds(&urls, None));
+        options
+            .connection
+            .cluster
+            .get_or_insert_with(|| ClusterBinding::from_seeds(&urls, None));
         let cluster = Cluster::new(&urls, options.clone(), Instant::now())?;
-        let random_arc = RingArc::Random(rand::random());
         Ok(Self {
             index_nodes: Arc::new(IndexNodes {
-                arc: options.fleet_position.map_or(random_arc, RingArc::Fleet),
+                selection: Mutex::new(Selection {
+                    subset: Subset::new(options.fleet_position, options.zone.is_some()),
+                    selected_at: Instant::now(),
+                    search_count: 0,
+                }),
                 options,
                 subset: OnceLock::new(),
                 placements: Placements::default(),
@@ -148,9 +164,12 @@ impl Client {
     ) -> Result<Self> {
         let client = Self::new(urls, options)?;
         let nodes = client.cluster.lock().get_nodes();
-        let calls = nodes
-            .iter()
-            .map(|node| Box::pin(fetch_status(&node.connection)));
+        let calls = nodes.iter().map(|node| {
+            Box::pin(async {
+                crate::endpoint::prefetch_address(node.connection.get_url()).await;
+                fetch_status(&node.connection).await
+            })
+        });
         let (status, _) = select_ok(calls).await?;
         client.apply_status(status)?;
         Ok(client)
@@ -188,13 +207,24 @@ impl Client {
         // A node that catches up reports the members of an earlier time.
         self.apply_members(&status.members, status.is_ready);
         let index_nodes = &*self.index_nodes;
-        let has_zone = index_nodes.options.zone.is_some();
-        let selected = index_nodes.arc.select_nodes(&status.index_nodes, has_zone);
+        let (mut selection, now) = (index_nodes.selection.lock(), Instant::now());
+        let search_count = index_nodes
+            .subset
+            .get()
+            .map_or(0, |nodes| nodes.lock().statistics.requests);
+        let elapsed = now - std::mem::replace(&mut selection.selected_at, now);
+        let new_count = search_count - std::mem::replace(&mut selection.search_count, search_count);
+        let rate = new_count as f64 / elapsed.max(LAYOUT_DISCOVERY_INTERVAL).as_secs_f64();
+        let selected = selection
+            .subset
+            .select_nodes(&status.index_nodes, rate, &mut rand::rng());
+        if selection.subset.has_changed {
+            self.cluster.lock().next_discovery_time = now + REBALANCING_DISCOVERY_INTERVAL;
+        }
         // A log node without recent reports lists index nodes, but none as ready.
         let are_all_removed =
             status.is_ready && status.index_nodes.is_empty() && index_nodes.subset.get().is_some();
         if index_nodes.options.discover_members && (!selected.is_empty() || are_all_removed) {
-            let now = Instant::now();
             let empty = Cluster::new(&[], index_nodes.options.clone(), now)?;
             let subset = index_nodes.subset.get_or_init(|| Mutex::new(empty));
             subset.lock().set_index_nodes(selected, now);
@@ -226,7 +256,10 @@ impl Client {
             let response = client
                 .call_log_node(request, &Route::Any, PLACEMENT_TIMEOUT_MS)
                 .await?;
-            (client.index_nodes.placements).record_response(collection, &response)
+            client
+                .index_nodes
+                .placements
+                .record_response(collection, &response)
         });
     }
 
@@ -237,7 +270,7 @@ impl Client {
         cluster.invalidate_router();
     }
 
-    /// Returns the id of the node to which writes are sent, if a leader is known and reachable.
+    /// Returns the id of the leader, if one is known and reachable.
     pub fn get_leader_id(&self) -> Option<String> {
         self.cluster.lock().get_leader_id(Instant::now())
     }
@@ -277,7 +310,7 @@ impl Client {
         Call::new(&self.cluster, request, settings).run().await
     }
 
-    /// Sends a read with the token in its options. `timeout_ms` covers all attempts.
+    /// Sends a read with the tokens in its options. `timeout_ms` covers all attempts.
     ///
     /// # Errors
     ///
@@ -289,6 +322,7 @@ impl Client {
         route: &Route,
     ) -> Result<O::Response> {
         self.start_discovery_if_due();
+        request.merge_tokens()?;
         let options = request.get_options_mut();
         let minimum = if options.consistency() == Consistency::Strong {
             Timestamp::MAX
@@ -307,7 +341,11 @@ impl Client {
             && let Some(subset) = self.find_index_nodes(route)
         {
             let start_fetch = || self.start_placement_fetch(collection);
-            match (self.index_nodes.placements).find_shard(collection, vector, start_fetch) {
+            match self
+                .index_nodes
+                .placements
+                .find_shard(collection, vector, start_fetch)
+            {
                 Some(shard) => (subset, RequestKind::ShardSearch(minimum, shard)),
                 None => (subset, RequestKind::Read(minimum)),
             }
@@ -341,18 +379,38 @@ impl Client {
         request: O,
         route: &Route,
     ) -> Result<WriteResponse> {
-        (self.write_with_id_generator(request, route, Uuid::now_v7)).await
+        self.write_with_id_generator(request, route, Uuid::now_v7)
+            .await
     }
 
     /// Like [`write`](Self::write), but `create_request_id` generates the UUIDv7 for a request
     /// without a `request_id`, and its replacement during a long outage.
     pub async fn write_with_id_generator<O: WriteOperation>(
         &self,
-        mut request: O,
+        request: O,
         route: &Route,
         create_request_id: impl Fn() -> Uuid + Sync,
     ) -> Result<WriteResponse> {
+        self.send_write(request, route, create_request_id, true)
+            .await
+    }
+
+    /// Like [`write`](Self::write) with [`Route::Balanced`], for one of many concurrent batches. After
+    /// `timeout_ms` it sends no further copy, but waits while its node receives or answers.
+    pub async fn write_bulk<O: WriteOperation>(&self, request: O) -> Result<WriteResponse> {
+        self.send_write(request, &Route::Balanced, Uuid::now_v7, false)
+            .await
+    }
+
+    async fn send_write<O: WriteOperation>(
+        &self,
+        mut request: O,
+        route: &Route,
+        create_request_id: impl Fn() -> Uuid + Sync,
+        is_deadline_strict: bool,
+    ) -> Result<WriteResponse> {
         self.start_discovery_if_due();
+        request.merge_tokens()?;
         let options = request.get_options_mut();
         let is_id_generated = options.request_id.is_empty();
         if is_id_generated {
@@ -370,8 +428,11 @@ impl Client {
         // A proxy relays one copy, and its caller accounts for the others.
         let may_be_repeat = !is_id_generated && !self.get_connection_options().is_proxy;
         let request_id = may_be_repeat.then(|| options.request_id.clone());
-        let result = Call::new(&self.cluster, request, settings).run().await;
-        match (result, request_id) {
+        let mut call = Call::new(&self.cluster, request, settings);
+        if !is_deadline_strict {
+            call.relax_deadline();
+        }
+        match (call.run().await, request_id) {
             (Err(error), Some(request_id)) => Err(account_for_earlier_calls(request_id, error)),
             (result, _) => result,
         }

@@ -44,19 +44,18 @@ pub(crate) enum RequestKind {
 pub(crate) struct Node {
     pub connection: Connection,
     pub reads_in_flight: AtomicU32,
-    /// When the newest of its answered reads began.
+    /// When it last answered a read.
     newest_answered_at: Mutex<Option<Instant>>,
     latency: TargetLatency,
 }
 
 impl Node {
-    /// Records the answer to a read that began at `started_at`.
-    pub fn record_answer(&self, started_at: Instant) {
-        let mut newest = self.newest_answered_at.lock();
-        *newest = (*newest).max(Some(started_at));
+    /// Records that it has answered a read at `now`.
+    pub fn record_answer(&self, now: Instant) {
+        *self.newest_answered_at.lock() = Some(now);
     }
 
-    /// Returns whether the node has answered a read that began after `time`.
+    /// Returns whether the node has answered a read after `time`.
     pub fn has_answered_after(&self, time: Instant) -> bool {
         *self.newest_answered_at.lock() > Some(time)
     }
@@ -154,7 +153,10 @@ impl Cluster {
 
     fn reset_router(&mut self, now: Instant) {
         let own_zone = self.options.zone.as_ref();
-        let is_local = (self.members.iter()).map(|member| Some(&member.zone) == own_zone);
+        let is_local = self
+            .members
+            .iter()
+            .map(|member| Some(&member.zone) == own_zone);
         self.router = Router::new(is_local, now);
         self.router_updated_at = None;
     }
@@ -244,7 +246,8 @@ impl Cluster {
 
     /// Returns the id and connection of each member whose id is known.
     pub fn list_members(&self) -> Vec<(String, Connection)> {
-        (self.members.iter())
+        self.members
+            .iter()
             .filter(|member| !member.node_id.is_empty())
             .map(|member| (member.node_id.clone(), member.node.connection.clone()))
             .collect()
@@ -256,7 +259,10 @@ impl Cluster {
     }
 
     fn update_router_if_old(&mut self, now: Instant) {
-        if (self.router_updated_at).is_none_or(|time| now - time >= ROUTER_UPDATE_INTERVAL) {
+        if self
+            .router_updated_at
+            .is_none_or(|time| now - time >= ROUTER_UPDATE_INTERVAL)
+        {
             self.update_router(now);
         }
     }
@@ -269,7 +275,12 @@ impl Cluster {
         let cluster_id = seeds.clone().find_map(get_cluster_id)?;
         let is_replaced = |member: &&Member| get_cluster_id(member) == Some(cluster_id);
         let is_ready = |member: &Member| {
-            (member.node.connection.get_health().report).is_some_and(|(state, _)| state.is_ready)
+            member
+                .node
+                .connection
+                .get_health()
+                .report
+                .is_some_and(|(state, _)| state.is_ready)
         };
         let listed = self.members.iter().filter(|member| member.is_listed);
         let are_all_replaced = match self.listed_count {
@@ -309,7 +320,9 @@ impl Cluster {
             let is_busy = request_count - member.request_count_at_ping >= requests_per_ping;
             let (short, long) = PING_INTERVALS;
             // A slow request leaves a frame unanswered too. A ping tells it from a paused node.
-            let is_suspect = (health.unanswered_since).is_some_and(|time| time > member.pinged_at);
+            let is_suspect = health
+                .unanswered_since
+                .is_some_and(|time| time > member.pinged_at);
             let is_urgent = is_busy || is_suspect || is_leader_silent;
             if now - contacted_at >= if is_urgent { short } else { long } {
                 member.node.connection.send_ping();
@@ -326,19 +339,25 @@ impl Cluster {
             let reads_in_flight = member.node.reads_in_flight.load(Ordering::Relaxed);
             Some(Report {
                 received_at: *received_at,
-                silence: (health.unanswered_since).map_or(Duration::ZERO, |time| now - time),
+                silence: health
+                    .unanswered_since
+                    .map_or(Duration::ZERO, |time| now - time),
                 is_ready: state.is_ready,
                 watermark: Timestamp(state.watermark),
                 reads_per_second: state.reads_per_second,
+                cluster_writes_per_second: state.cluster_writes_per_second,
                 pending_reads: state.pending_reads,
                 queue_length: state.pending_reads.max(reads_in_flight),
-                leader: (state.leader_id.as_ref())
+                leader: state
+                    .leader_id
+                    .as_ref()
                     .and_then(|id| members.iter().position(|member| member.node_id == *id)),
             })
         });
         self.router.update(reports, now);
         for (index, member) in members.iter().enumerate() {
-            (self.router).record_write_bytes(index, member.node.connection.take_write_bytes());
+            self.router
+                .record_write_bytes(index, member.node.connection.take_write_bytes());
         }
         self.router.is_leader_overloaded = self.write_admission.is_leader_overloaded(now);
     }
@@ -350,28 +369,33 @@ impl Cluster {
     }
 
     fn find_member_index(&self, node: &Arc<Node>) -> Option<usize> {
-        (self.members.iter()).position(|member| Arc::ptr_eq(&member.node, node))
+        self.members
+            .iter()
+            .position(|member| Arc::ptr_eq(&member.node, node))
     }
 
     /// Returns whether `node` is ready and answers.
     pub fn is_serving(&self, node: &Arc<Node>) -> bool {
-        (self.find_member_index(node)).is_some_and(|index| self.router.is_serving(index))
+        self.find_member_index(node)
+            .is_some_and(|index| self.router.is_serving(index))
     }
 
     /// Returns whether `node` has answered recently enough to get writes.
     pub fn is_reachable(&self, node: &Arc<Node>) -> bool {
-        (self.find_member_index(node)).is_some_and(|index| self.router.is_reachable(index))
+        self.find_member_index(node)
+            .is_some_and(|index| self.router.is_reachable(index))
     }
 
     /// Returns whether `node` is the leader and is reachable.
     pub fn is_leader(&self, node: &Arc<Node>) -> bool {
-        (self.find_member_index(node)).is_some_and(|index| self.router.get_leader() == Some(index))
+        self.find_member_index(node)
+            .is_some_and(|index| self.router.get_leader() == Some(index))
     }
 
     /// Returns whether a node that `route` names or does not avoid is reachable.
     fn has_reachable_node(&mut self, route: &Route, now: Instant) -> bool {
         self.update_router_if_old(now);
-        (self.members.iter().enumerate()).any(|(index, member)| {
+        self.members.iter().enumerate().any(|(index, member)| {
             route.permits(&member.node_id) && self.router.is_reachable(index)
         })
     }
@@ -382,7 +406,9 @@ impl Cluster {
             return self.has_reachable_node(route, now);
         }
         self.update_router_if_old(now);
-        (self.members.iter().enumerate())
+        self.members
+            .iter()
+            .enumerate()
             .any(|(index, member)| route.permits(&member.node_id) && self.router.is_ready(index))
     }
 
@@ -431,7 +457,8 @@ impl Cluster {
                 // Another node would pass the search on, so it is no help while these copies are only busy.
                 let has_copy = preferred.contains(&true);
                 let is_candidate = |index| is_allowed(index) && (preferred[index] || !has_copy);
-                (self.router).select_for_read(minimum, is_candidate, &mut self.rng)
+                self.router
+                    .select_for_read(minimum, is_candidate, &mut self.rng)
             }
             RequestKind::Write if *route == Route::Balanced => {
                 let count_in_flight = |&index: &usize| {
@@ -479,17 +506,22 @@ impl Cluster {
     }
 
     /// Returns whether a write that is pending on `nodes` should also be sent elsewhere: either
-    /// another node has become the leader, or none of `nodes` is reachable.
+    /// another node gets the writes now, or none of `nodes` is reachable.
     pub fn should_fail_over(&mut self, route: &Route, nodes: &[Arc<Node>], now: Instant) -> bool {
         self.update_router_if_old(now);
-        let is_pending =
-            |index: usize| (nodes.iter()).any(|node| Arc::ptr_eq(node, &self.members[index].node));
+        let is_pending = |index: usize| {
+            nodes
+                .iter()
+                .any(|node| Arc::ptr_eq(node, &self.members[index].node))
+        };
         match self
             .router
-            .get_leader()
+            .get_write_target()
             .filter(|_| *route != Route::Balanced)
         {
-            Some(leader) => !is_pending(leader),
+            Some(target) => {
+                !is_pending(target) && !self.router.get_leader().is_some_and(is_pending)
+            }
             None => !(0..self.members.len())
                 .any(|index| is_pending(index) && self.router.is_reachable(index)),
         }

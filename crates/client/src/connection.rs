@@ -15,11 +15,12 @@ use std::time::{Duration, Instant};
 
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use prost::Message;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{
     CancelReadsRequest, MAX_PROXIED_REQUEST_BYTES, NodeState, Operation, Request, RequestFrame,
-    ResponseFrame, StatusRequest, convert_status_to_error, request, response,
+    ResponseFrame, UPLOAD_REPORTS_METADATA_KEY, convert_status_to_error, request, response,
 };
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
@@ -27,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 use tonic::body::Body;
 use tonic::codegen::http;
-use tonic::metadata::MetadataMap;
+use tonic::metadata::{MetadataMap, MetadataValue};
 use tonic::transport::Endpoint;
 use tower::ServiceExt;
 
@@ -40,12 +41,12 @@ use crate::endpoint::{
     describe_root_cause,
 };
 use crate::pacer::Pacer;
-use crate::peer::Peer;
 use crate::queue::{Queue, QueuedRequest, Responder};
+use crate::upload::{MAX_REPORT_GAP, Upload};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// A node that leaves a frame unanswered for this long is not working on its requests either.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the node is told which of its unanswered reads have lost their callers.
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +73,7 @@ struct Shared {
     foreign_cluster_id: Mutex<Option<u64>>,
     connect_error_code: Mutex<Option<ErrorCode>>,
     download: Mutex<Option<Download>>,
+    upload: Mutex<Upload>,
     next_request_id: AtomicU64,
 }
 
@@ -118,19 +120,22 @@ impl Connection {
             foreign_cluster_id: Mutex::default(),
             connect_error_code: Mutex::default(),
             download: Mutex::default(),
+            upload: Mutex::default(),
             next_request_id: AtomicU64::new(1),
         });
         let driver = Driver {
             shared: Arc::clone(&shared),
             endpoint: build_endpoint(url, options)?,
             metadata: options.build_metadata()?,
-            cluster: (options.cluster.clone())
+            cluster: options
+                .cluster
+                .clone()
                 .unwrap_or_else(|| ClusterBinding::from_seeds(&[url.to_owned()], None)),
             options: options.clone(),
-            peer: Peer::default(),
+            peer_cluster_id: None,
+            peer_max_version: 0,
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
-            awaiting_status: HashMap::new(),
         };
         Ok(Self {
             shared,
@@ -163,6 +168,25 @@ impl Connection {
         *self.shared.download.lock()
     }
 
+    /// Returns whether the node has reported the progress of a slow upload within `duration`.
+    pub(crate) fn is_uploading(&self, duration: Duration, now: Instant) -> bool {
+        self.shared.upload.lock().has_report_within(duration, now)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn lock_upload(&self) -> parking_lot::MutexGuard<'_, Upload> {
+        self.shared.upload.lock()
+    }
+
+    /// Returns the time until the request `id` has arrived, at the rate of the last slow upload.
+    pub(crate) fn estimate_upload_time(&self, id: u64) -> Option<Duration> {
+        let unsent_bytes = self.shared.queue.lock().count_bytes_through(id);
+        self.shared
+            .upload
+            .lock()
+            .estimate_remaining_time(unsent_bytes)
+    }
+
     /// Returns the size of the writes since the last call.
     pub(crate) fn take_write_bytes(&self) -> usize {
         self.shared.write_bytes.swap(0, Ordering::Relaxed)
@@ -174,7 +198,7 @@ impl Connection {
         self.shared.work_available.notify_one();
     }
 
-    /// Pings the node until it has stopped answering, or has been disconnected for `connect_timeout`
+    /// Pings the node until it has stopped answering and receiving, or has been disconnected for `connect_timeout`
     /// of this wait. The pings reconnect.
     pub async fn wait_for_silence(&self, connect_timeout: Duration) {
         let mut connect_deadline = Instant::now() + connect_timeout;
@@ -185,7 +209,9 @@ impl Connection {
             } else if now >= connect_deadline {
                 return;
             }
-            if health.unanswered_since.map(|time| now - time) >= Some(SILENCE_TIMEOUT) {
+            if health.unanswered_since.map(|time| now - time) >= Some(RESPONSE_TIMEOUT)
+                && !self.is_uploading(MAX_REPORT_GAP, now)
+            {
                 return;
             }
             self.send_ping();
@@ -193,13 +219,15 @@ impl Connection {
         }
     }
 
-    /// Enqueues `request` unchanged and returns the future of its response.
+    /// Enqueues `request` and returns the future of its response. The only change to `request` is
+    /// that its `tokens` are merged into its `token`, which nodes of every release read.
     ///
     /// The future has no timeout. Dropping it cancels a read. It cancels another request only if
     /// that is not yet sent, except with [`ConnectionOptions::is_proxy`].
-    pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
+    pub fn call<O: Operation>(&self, mut request: O) -> PendingResponse<O> {
         let (responder, receiver) = oneshot::channel();
         let id = self.shared.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let merge_result = request.merge_tokens();
         let body = request.into_body();
         let byte_count = body.encoded_len() + MAX_ID_FIELD_BYTES;
         if matches!(body, request::Body::Write(_)) {
@@ -211,7 +239,9 @@ impl Connection {
             true => MAX_PROXIED_REQUEST_BYTES,
             false => MAX_REQUEST_BYTES,
         };
-        if byte_count > limit_bytes {
+        if let Err(error) = merge_result {
+            let _ = responder.send(Err(error));
+        } else if byte_count > limit_bytes {
             let message = format!("request has {byte_count} bytes, the limit is {limit_bytes}");
             let _ = responder.send(Err(Error::invalid_argument(message)));
         } else {
@@ -280,22 +310,24 @@ struct Driver {
     metadata: MetadataMap,
     cluster: ClusterBinding,
     options: ConnectionOptions,
-    /// The node of the current stream.
-    peer: Peer,
+    /// The cluster of the current stream's node, once that has joined one.
+    peer_cluster_id: Option<u64>,
+    /// The highest cluster version that this node supports.
+    peer_max_version: u32,
     pacer: Pacer,
     in_flight: HashMap<u64, SentRequest>,
-    /// Requests that `peer` refuses, by the id of the status request that will update its version.
-    awaiting_status: HashMap<u64, QueuedRequest>,
 }
 
 impl Driver {
     async fn run(mut self) {
         loop {
             self.shared.wait_for_work().await;
-            self.peer = Peer::default();
+            self.peer_cluster_id = None;
+            *self.shared.upload.lock() = Upload::default();
             let opened = tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream()).await;
-            *self.shared.foreign_cluster_id.lock() =
-                (self.peer.cluster_id).filter(|_| !matches!(opened, Ok(Ok(_))));
+            *self.shared.foreign_cluster_id.lock() = self
+                .peer_cluster_id
+                .filter(|_| !matches!(opened, Ok(Ok(_))));
             let connect_error = match opened {
                 Ok(Ok(stream)) => {
                     *self.shared.connect_error_code.lock() = None;
@@ -307,7 +339,7 @@ impl Driver {
                 Err(_) => self.create_connect_error(&format!("timeout of {CONNECT_TIMEOUT:?}")),
             };
             self.cluster
-                .record_report(&self.shared.url, self.peer.cluster_id)
+                .record_report(&self.shared.url, self.peer_cluster_id)
                 .await;
             *self.shared.connect_error_code.lock() = Some(connect_error.code);
             self.shared.queue.lock().fail_requests(&connect_error);
@@ -318,12 +350,17 @@ impl Driver {
     /// Opens the stream and waits for the node's state. No request is sent before that, so a
     /// failure here certainly had no effect.
     async fn open_stream(&mut self) -> Result<Stream> {
-        let channel = (connect_endpoint(&self.endpoint).await)
+        let channel = connect_endpoint(&self.endpoint)
+            .await
             .map_err(|error| self.create_connect_error(&describe_root_cause(&error)))?;
         let (outbound, receiver) = mpsc::channel(1);
         let _ = outbound.try_send(RequestFrame::default());
+        self.shared.upload.lock().record_frame(0);
         let mut request = tonic::Request::new(ReceiverStream::new(receiver));
         *request.metadata_mut() = self.metadata.clone();
+        request
+            .metadata_mut()
+            .insert(UPLOAD_REPORTS_METADATA_KEY, MetadataValue::from(1));
         let convert_status = |status: tonic::Status| {
             convert_status_to_error(&status).unwrap_or_else(|| match status.code() {
                 tonic::Code::Unauthenticated => {
@@ -338,24 +375,21 @@ impl Driver {
         let mut client = create_grpc_client(channel.clone().map_response(track_downloads));
         let response = client.multiplex(request).await.map_err(convert_status)?;
         let mut inbound = response.into_inner();
-        let mut receive_frame = async || {
-            let frame = inbound.message().await.map_err(convert_status)?;
-            frame.ok_or_else(|| self.create_connect_error("the node closed the stream"))
-        };
-        let (mut peer, mut frame) = (Peer::default(), receive_frame().await?);
-        peer.record_frame(&frame);
-        if !peer.is_identified() {
-            let body = Some(StatusRequest {}.into_body());
-            let requests = vec![Request { id: 0, body }];
-            // If the stream has ended, the next frame reports the cause.
-            let _ = outbound.send(RequestFrame { requests }).await;
-        }
-        while !peer.is_identified() {
-            frame = receive_frame().await?;
-            peer.record_frame(&frame);
-        }
-        self.peer = peer;
-        (self.check_peer().await).map_err(|cause| self.create_connect_error(&cause))?;
+        let frame = inbound.message().await.map_err(convert_status)?;
+        let frame = frame.ok_or_else(|| self.create_connect_error("the node closed the stream"))?;
+        // An earlier release would ignore fields of a write, or give them another meaning.
+        let state = frame
+            .state
+            .as_ref()
+            .filter(|state| state.max_cluster_version != 0)
+            .ok_or_else(|| {
+                self.create_connect_error("the node's release is before 0.3.0; upgrade the cluster")
+            })?;
+        self.peer_cluster_id = state.cluster_id;
+        self.peer_max_version = state.max_cluster_version;
+        self.check_peer()
+            .await
+            .map_err(|cause| self.create_connect_error(&cause))?;
         self.record_state(frame.state);
         let options = ConnectionOptions {
             cluster: Some(self.cluster.clone()),
@@ -370,11 +404,24 @@ impl Driver {
 
     /// Returns why the stream must not be used, if its node is not in the expected cluster.
     async fn check_peer(&self) -> Result<(), String> {
-        let cluster_id = self.peer.cluster_id;
+        let cluster_id = self.peer_cluster_id;
         self.cluster
             .record_report(&self.shared.url, cluster_id)
             .await;
         self.cluster.check_node(cluster_id)
+    }
+
+    /// Refuses a request with fields that the node would ignore. Its cluster is below their version too.
+    fn check_peer_version(&self, body: &request::Body) -> Result<()> {
+        let required = body.get_required_version();
+        if required.to_number() <= self.peer_max_version {
+            return Ok(());
+        }
+        let message = format!(
+            "the request requires cluster version {required}, but {} supports only version {}; upgrade the cluster",
+            self.shared.url, self.peer_max_version
+        );
+        Err(Error::new(ErrorCode::FailedPrecondition, message))
     }
 
     fn create_connect_error(&self, cause: &str) -> Error {
@@ -405,14 +452,22 @@ impl Driver {
                 }
                 if stream.outbound.capacity() == 0 {
                     // A node that pauses during an upload keeps later frames from being sent.
-                    (shared.health.lock().unanswered_since).get_or_insert_with(Instant::now);
+                    shared
+                        .health
+                        .lock()
+                        .unanswered_since
+                        .get_or_insert_with(Instant::now);
                 }
                 stream.outbound.reserve().await
             };
             tokio::select! {
                 received = stream.inbound.message() => match received {
+                    // It is no answer, because other requests should avoid this connection.
+                    Ok(Some(ResponseFrame { received_bytes: Some(bytes), .. })) => {
+                        shared.upload.lock().record_report(bytes, Instant::now());
+                    }
                     Ok(Some(frame)) => {
-                        self.peer.record_frame(&frame);
+                        if let Some(state) = &frame.state { self.peer_cluster_id = state.cluster_id; }
                         if let Err(cause) = self.check_peer().await {
                             return cause;
                         }
@@ -447,6 +502,7 @@ impl Driver {
                         self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
                     earliest_send_time = next_time.filter(|_| !is_full);
                     shared.health.lock().unanswered_since.get_or_insert(now);
+                    shared.upload.lock().record_frame(frame.encoded_len());
                     permit.send(frame);
                 }
             }
@@ -458,7 +514,10 @@ impl Driver {
         let download = *self.shared.download.lock();
         download.is_some_and(|download| {
             download.started_at.elapsed() >= CANCELLATION_INTERVAL
-                && (self.in_flight.get(&download.id)).is_some_and(|sent| sent.responder.is_closed())
+                && self
+                    .in_flight
+                    .get(&download.id)
+                    .is_some_and(|sent| sent.responder.is_closed())
                 && self
                     .in_flight
                     .values()
@@ -467,9 +526,10 @@ impl Driver {
     }
 
     fn list_abandoned_reads(&self) -> Vec<u64> {
-        let abandoned = (self.in_flight.iter()).filter(|(_, sent)| {
-            self.peer.can_cancel_reads() && sent.is_read && sent.responder.is_closed()
-        });
+        let abandoned = self
+            .in_flight
+            .iter()
+            .filter(|(_, sent)| sent.is_read && sent.responder.is_closed());
         abandoned.map(|(&id, _)| id).collect()
     }
 
@@ -481,12 +541,8 @@ impl Driver {
         let mut requests = Vec::with_capacity(taken.len());
         for queued in taken {
             let id = queued.id;
-            if self.peer.check_request(&queued.body).is_err() {
-                self.awaiting_status.insert(id, queued);
-                requests.push(Request {
-                    id,
-                    body: Some(StatusRequest {}.into_body()),
-                });
+            if let Err(error) = self.check_peer_version(&queued.body) {
+                let _ = queued.responder.send(Err(error));
             } else if self.shared.is_proxy && is_cancellable(&queued.body) {
                 let (channels, metadata) = (Arc::clone(channels), self.metadata.clone());
                 tokio::spawn(send_cancellable_request(channels, metadata, queued));
@@ -521,14 +577,12 @@ impl Driver {
                 search_count += usize::from(is_search);
                 let missing_body = || Error::outcome_unknown("the response has no known body");
                 let _ = responder.send(response.body.ok_or_else(missing_body));
-            } else if let Some(queued) = self.awaiting_status.remove(&response.id) {
-                match self.peer.check_request(&queued.body) {
-                    Ok(()) => self.shared.queue.lock().push_request(queued),
-                    Err(error) => _ = queued.responder.send(Err(error)),
-                }
             }
         }
-        (self.shared.queue.lock()).record_responses(search_count, pending_reads as usize);
+        self.shared
+            .queue
+            .lock()
+            .record_responses(search_count, pending_reads as usize);
     }
 
     fn record_state(&mut self, state: Option<NodeState>) {
@@ -545,10 +599,9 @@ impl Driver {
         let message = format!("lost the connection to {}: {cause}", self.shared.url);
         self.shared.queue.lock().reset_window();
         for sent in std::mem::take(&mut self.in_flight).into_values() {
-            let _ = (sent.responder).send(Err(Error::outcome_unknown(message.clone())));
-        }
-        for (_, queued) in self.awaiting_status.drain() {
-            let _ = queued.responder.send(Err(Error::unavailable(&message)));
+            let _ = sent
+                .responder
+                .send(Err(Error::outcome_unknown(message.clone())));
         }
     }
 }

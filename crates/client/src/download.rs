@@ -108,6 +108,7 @@ mod tests {
         let frame = ResponseFrame {
             responses: responses.collect(),
             state: Some(Default::default()),
+            received_bytes: None,
         };
         let length = (frame.encoded_len() as u32).to_be_bytes();
         [&[0], &length[..], &frame.encode_to_vec()].concat()

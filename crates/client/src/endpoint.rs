@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
+use tidegate_core::resolver::resolve_address;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
 use tidegate_proto::StatusRequest;
@@ -14,12 +16,14 @@ use tokio::net::TcpStream;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Uri};
 use tower::{BoxError, ServiceExt};
 
 use crate::ClusterBinding;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The resolver of glibc waits 5 s for each silent name server.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 /// A peer that answers no HTTP/2 ping is disconnected after twice this time.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
@@ -176,11 +180,27 @@ where
     TidegateClient::new(channel).max_decoding_message_size(usize::MAX)
 }
 
+pub(crate) async fn resolve_host(
+    host: String,
+) -> std::io::Result<std::vec::IntoIter<std::net::SocketAddr>> {
+    // The connector replaces the port.
+    Ok(resolve_address(&format!("{host}:0")).await?.into_iter())
+}
+
+/// Waits for the name server, whose answer then serves the attempts to connect to `url`. Those report
+/// any error.
+pub async fn prefetch_address(url: &str) {
+    if let Some(host) = url.parse::<Uri>().ok().as_ref().and_then(Uri::host) {
+        let _ = tokio::time::timeout(LOOKUP_TIMEOUT, resolve_host(host.to_owned())).await;
+    }
+}
+
 /// Returns a channel with a single connection, so that all its calls reach the same process.
 pub(crate) async fn connect_endpoint(
     endpoint: &Endpoint,
 ) -> Result<Channel, tonic::transport::Error> {
-    let mut connector = HttpConnector::new();
+    let resolver = tower::service_fn(|name: Name| resolve_host(name.as_str().to_owned()));
+    let mut connector = HttpConnector::new_with_resolver(resolver);
     connector.enforce_http(false);
     connector.set_nodelay(true);
     let mut unused_connector = Some(connector);

@@ -1,11 +1,23 @@
 //! Applies [`ConnectionOptions`] to a plain HTTP client, for tools that use the JSON interface.
 
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, ClientBuilder};
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
 
 use crate::ConnectionOptions;
+use crate::endpoint::resolve_host;
+
+/// Shares the lookups of [`prefetch_address`](crate::prefetch_address).
+struct SharedResolver;
+
+impl Resolve for SharedResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let addresses = resolve_host(name.as_str().to_owned());
+        Box::pin(async { Ok(Box::new(addresses.await?) as Addrs) })
+    }
+}
 
 impl ConnectionOptions {
     /// Returns a builder that sends the API key, and trusts the certificate authority if `url` uses
@@ -29,7 +41,10 @@ impl ConnectionOptions {
             value.set_sensitive(true);
             headers.insert(AUTHORIZATION, value);
         }
-        let builder = ClientBuilder::new().no_proxy().default_headers(headers);
+        let builder = ClientBuilder::new()
+            .no_proxy()
+            .dns_resolver(SharedResolver)
+            .default_headers(headers);
         match (url.split_once("://"), &self.ca_certificate_pem) {
             // Plain HTTP must work on a machine without a trust store.
             (Some(("http", _)), _) => Ok(builder.tls_certs_only([])),

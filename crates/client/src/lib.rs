@@ -36,22 +36,25 @@ mod endpoint;
 #[cfg(feature = "http")]
 mod http;
 mod pacer;
-mod peer;
 mod placements;
 mod queue;
 mod repeats;
 mod router;
 mod session;
 mod subset;
+mod upload;
 mod write_admission;
 mod write_limit;
+mod write_share;
 
 pub use binding::ClusterBinding;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
-pub use endpoint::{ConnectionOptions, CredentialArgs, connect_channel, open_channel};
+pub use endpoint::{
+    ConnectionOptions, CredentialArgs, connect_channel, open_channel, prefetch_address,
+};
 pub use repeats::is_refused_repeat;
 pub use session::{Session, TokenCell};
 pub use subset::FleetPosition;
-pub use tidegate_core::{Error, ErrorCode, Metric, Result};
+pub use tidegate_core::{Error, ErrorCode, Metric, Result, VectorType};
 pub use tidegate_proto as proto;

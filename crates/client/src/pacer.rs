@@ -3,7 +3,7 @@
 //! A frame costs a server from 30 µs to, on a virtual machine, 400 µs, and a request within it about
 //! 2 µs. So a busy connection lingers between frames. Callers that wait for each response would only
 //! be slowed by that: one such caller is never delayed, and several are recognized by their falling
-//! rate. See `journal/frame-batching.md`.
+//! rate. See `journal/decisions/clients/frame-batching.md`.
 
 use std::time::{Duration, Instant};
 

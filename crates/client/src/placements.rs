@@ -79,7 +79,9 @@ impl Placements {
             }
             None => {
                 if state.collections.len() >= MAX_COLLECTION_COUNT {
-                    (state.collections).retain(|_, entry| matches!(entry, Entry::Neighborhood(..)));
+                    state
+                        .collections
+                        .retain(|_, entry| matches!(entry, Entry::Neighborhood(..)));
                 }
                 let entry = Entry::Missing {
                     search_count: 1,

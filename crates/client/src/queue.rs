@@ -2,7 +2,7 @@
 //!
 //! A node sheds load only from queues that it can see. Searches that pile up in socket buffers
 //! instead are all answered after their timeouts. So only a window of searches is sent ahead, and
-//! when the window is the limit the newest go first. See `journal/client-coalescing.md`.
+//! when the window is the limit the newest go first. See `journal/decisions/clients/client-coalescing.md`.
 
 use std::collections::VecDeque;
 
@@ -74,10 +74,18 @@ impl Queue {
         let is_full = requests.len() >= MAX_QUEUE_LENGTH;
         if let Some(oldest) = requests.pop_front_if(|_| is_full) {
             let message = format!("{MAX_QUEUE_LENGTH} newer requests are queued for the node");
-            let _ =
-                (oldest.responder).send(Err(Error::overloaded(message, QUEUE_FULL_RETRY_AFTER_MS)));
+            let _ = oldest
+                .responder
+                .send(Err(Error::overloaded(message, QUEUE_FULL_RETRY_AFTER_MS)));
         }
         requests.push_back(request);
+    }
+
+    /// Returns the bytes that are queued up to the request `id`, which is no search.
+    pub fn count_bytes_through(&self, id: u64) -> usize {
+        let earlier = self.others.iter().take_while(|request| request.id <= id);
+        let awaited = earlier.filter(|request| !request.responder.is_closed());
+        awaited.map(|request| request.byte_count).sum()
     }
 
     /// Removes the requests of the next frame.

@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use tidegate_core::{Error, ErrorCode};
 
 use crate::call::convert_to_unknown_outcome;
-use crate::peer::is_local_refusal;
 
 const MAX_UNCERTAIN_ID_COUNT: usize = 100_000;
 /// A node returns these before it looks for an earlier copy.
@@ -19,13 +18,20 @@ const CREDENTIAL_CODES: [ErrorCode; 3] = [
 /// The latest writes for which any client of this process returned `OUTCOME_UNKNOWN`.
 static UNCERTAIN_IDS: Mutex<VecDeque<String>> = Mutex::new(VecDeque::new());
 
+/// Returns whether `error` refuses the key or the token of one copy, and says nothing about others.
+///
+/// A refusal by the key's scope has a watermark, because the log decided it for all copies.
+pub(crate) fn is_credential_refusal(error: &Error) -> bool {
+    CREDENTIAL_CODES.contains(&error.code)
+        && (error.code != ErrorCode::PermissionDenied || error.watermark.is_none())
+}
+
 /// Replaces `error` with `OUTCOME_UNKNOWN` if it says nothing about an earlier call.
 pub(crate) fn account_for_earlier_calls(request_id: String, error: Error) -> Error {
     let mut uncertain_ids = UNCERTAIN_IDS.lock();
     // A first call must report a permanent error, or its caller would repeat it forever.
     let is_uncertain = error.code.is_retryable()
-        || is_local_refusal(&error)
-        || (CREDENTIAL_CODES.contains(&error.code) && uncertain_ids.contains(&request_id));
+        || (is_credential_refusal(&error) && uncertain_ids.contains(&request_id));
     if !is_uncertain {
         return error;
     }

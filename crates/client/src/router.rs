@@ -1,7 +1,13 @@
 //! Chooses the node for a request. Performs no I/O; time and randomness are arguments.
 //!
 //! Routing affects only latency and load. Each node's gate enforces the token whatever is chosen
-//! here. See `journal/client-routing.md`.
+//! here. See `journal/decisions/clients/client-routing.md`.
+//!
+//! A node is eligible for a read if it is ready and answers, and follows the most advanced node
+//! closely. It may lag more if it already covers the token. The router picks the better of two
+//! eligible nodes, and stays in the client's zone until that is busier than the others. Nodes get
+//! even shares, less for the leader in proportion to its writes, and less for a node that reports a
+//! queue.
 
 use std::time::{Duration, Instant};
 
@@ -9,16 +15,22 @@ use rand::Rng;
 use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 
+use crate::write_share::WriteShare;
+
 /// A node that has left a frame unanswered for this long gets no reads.
 const READ_RESPONSE_TIMEOUT: Duration = Duration::from_millis(20);
 /// A leader that has left a frame unanswered for this long gets no writes.
 const WRITE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a follower. It exceeds the time of a commit, and of a ping after that.
+const FOLLOWER_RESPONSE_TIMEOUT: Duration = Duration::from_millis(60);
 /// A node within this lag reaches any token soon enough to wait for it.
 const CURRENT_LAG_MS: i64 = 20;
 /// A node that has not reached another's watermark after this time gets only tokens that it covers.
 const STALL_LIMIT: Duration = Duration::from_millis(20);
 /// A node beyond this lag is avoided even for tokens that it covers.
 const MAX_LAG_MS: i64 = 1000;
+/// A follower beyond this lag gets no writes, because it is probably slow to pass them on.
+const MAX_FOLLOWER_LAG_MS: i64 = 50;
 /// A queue counts as longer than another if it exceeds twice its length by this many reads.
 const QUEUE_MARGIN: u32 = 64;
 /// Time constant of the decay of [`Node::recent_cost`].
@@ -54,6 +66,7 @@ pub(crate) struct Report {
     pub is_ready: bool,
     pub watermark: Timestamp,
     pub reads_per_second: u32,
+    pub cluster_writes_per_second: u32,
     /// Reads of all clients that wait on the node for a worker or for the watermark.
     pub pending_reads: u32,
     /// `pending_reads` or the reads in flight from this client, whichever is larger.
@@ -81,14 +94,16 @@ struct Node {
 
 impl Node {
     fn get_serving_report(&self) -> Option<&Report> {
-        (self.report.as_ref())
+        self.report
+            .as_ref()
             .filter(|report| report.is_ready && report.silence < READ_RESPONSE_TIMEOUT)
     }
 
     fn is_eligible(&self, minimum: Timestamp) -> bool {
         self.get_serving_report().is_some_and(|report| {
             // During an election all watermarks stop, at nearly equal but different values.
-            let is_stalled = (self.target)
+            let is_stalled = self
+                .target
                 .is_some_and(|(_, seen_at)| report.received_at >= seen_at + STALL_LIMIT);
             (self.lag_ms <= CURRENT_LAG_MS && !is_stalled)
                 || (self.lag_ms <= MAX_LAG_MS && report.watermark >= minimum)
@@ -111,6 +126,9 @@ pub(crate) struct Router {
     pub is_leader_overloaded: bool,
     /// Fraction of the reads that are routed without regard to the zone.
     spill_fraction: f64,
+    write_share: WriteShare,
+    /// The node that gets the writes instead of the leader, while `write_share` is small.
+    write_follower: Option<usize>,
     updated_at: Instant,
 }
 
@@ -127,6 +145,8 @@ impl Router {
             leader: None,
             is_leader_overloaded: false,
             spill_fraction: 0.0,
+            write_share: WriteShare::default(),
+            write_follower: None,
             updated_at: now,
         }
     }
@@ -178,13 +198,34 @@ impl Router {
             .max_by_key(|report| (report.silence < READ_RESPONSE_TIMEOUT, report.watermark))
             .and_then(|report| report.leader);
         self.update_spill_fraction(elapsed);
+        let leader_report = self.leader.and_then(|index| self.nodes[index].report);
+        let cluster_rate = leader_report.map_or(0, |report| report.cluster_writes_per_second);
+        self.write_share.update(cluster_rate, elapsed);
+        self.write_follower = self
+            .write_follower
+            .filter(|&index| self.can_batch_writes(index));
+    }
+
+    /// Returns whether the client should send its writes through a follower, and the node is a current one.
+    fn can_batch_writes(&self, index: usize) -> bool {
+        let node = &self.nodes[index];
+        self.write_share.is_small
+            && self.leader != Some(index)
+            && node.lag_ms <= MAX_FOLLOWER_LAG_MS
+            && node.report.is_some_and(|report| {
+                report.is_ready
+                    && report.leader == self.leader
+                    && report.silence < FOLLOWER_RESPONSE_TIMEOUT
+            })
     }
 
     /// Integrates the excess load of the client's zone. The nodes report smoothed rates, so
     /// choosing the less loaded node for each request would oscillate.
     fn update_spill_fraction(&mut self, elapsed: Duration) {
         let get_mean_load = |only_local: bool| {
-            let (sum, count) = (self.nodes.iter())
+            let (sum, count) = self
+                .nodes
+                .iter()
                 .filter(|node| node.is_eligible(Timestamp::MAX) && (node.is_local || !only_local))
                 .filter_map(|node| node.report)
                 .fold((0.0, 0.0), |(sum, count), report| {
@@ -214,7 +255,8 @@ impl Router {
                 && allowed.clone().filter(is_ready).count() >= MIN_NODES_TO_EXCLUDE_LEADER
         });
         let allowed = allowed.filter(|&index| Some(index) != excluded);
-        let eligible: Candidates = (allowed.clone())
+        let eligible: Candidates = allowed
+            .clone()
             .filter(|&index| self.nodes[index].is_eligible(minimum))
             .collect();
         let selected = if eligible.is_empty() {
@@ -239,7 +281,9 @@ impl Router {
 
     fn select_among(&self, eligible: &[usize], rng: &mut impl Rng) -> usize {
         let in_any_zone = self.select_better_of_two(eligible, rng);
-        let local: Candidates = (eligible.iter().copied())
+        let local: Candidates = eligible
+            .iter()
+            .copied()
             .filter(|&index| self.nodes[index].is_local)
             .collect();
         if local.is_empty() || rng.random_bool(self.spill_fraction) {
@@ -307,26 +351,35 @@ impl Router {
 
     /// Returns whether the node is connected and has answered recently enough to get writes.
     pub fn is_reachable(&self, index: usize) -> bool {
-        (self.nodes[index].report).is_some_and(|report| report.silence < WRITE_RESPONSE_TIMEOUT)
+        self.nodes[index]
+            .report
+            .is_some_and(|report| report.silence < WRITE_RESPONSE_TIMEOUT)
     }
 
     /// Returns whether the node is reachable and ready.
     pub fn is_ready(&self, index: usize) -> bool {
-        self.is_reachable(index) && (self.nodes[index].report).is_some_and(|report| report.is_ready)
+        self.is_reachable(index)
+            && self.nodes[index]
+                .report
+                .is_some_and(|report| report.is_ready)
     }
 
     /// Returns whether the known leader is disconnected or slow to answer, so that another node may
     /// be about to replace it.
     pub fn is_leader_silent(&self) -> bool {
         self.leader.is_some_and(|index| {
-            (self.nodes[index].report).is_none_or(|report| report.silence >= READ_RESPONSE_TIMEOUT)
+            self.nodes[index]
+                .report
+                .is_none_or(|report| report.silence >= READ_RESPONSE_TIMEOUT)
         })
     }
 
     /// Returns whether the node is reachable and ready, and knows a leader.
     pub fn can_forward_writes(&self, index: usize) -> bool {
         self.is_ready(index)
-            && (self.nodes[index].report).is_some_and(|report| report.leader.is_some())
+            && self.nodes[index]
+                .report
+                .is_some_and(|report| report.leader.is_some())
     }
 
     /// Adds the cost of `size_bytes` of writes that were sent to the node.
@@ -339,14 +392,30 @@ impl Router {
         self.leader.filter(|&index| self.is_reachable(index))
     }
 
-    /// Returns the leader or, failing that, an allowed node that can forward a write.
+    /// Returns the node that gets the next write unless that is not allowed: the leader or a follower.
+    pub fn get_write_target(&self) -> Option<usize> {
+        self.write_follower.or_else(|| self.get_leader())
+    }
+
+    /// Returns the client's follower or the leader or, failing that, an allowed node that can forward a write.
     pub fn select_for_write(
         &mut self,
         is_allowed: impl Fn(usize) -> bool,
         rng: &mut impl Rng,
     ) -> Option<usize> {
         let allowed = (0..self.nodes.len()).filter(|&index| is_allowed(index));
-        let selected = (self.get_leader().filter(|&index| is_allowed(index)))
+        self.write_share.record_write();
+        if self.write_follower.is_none() {
+            let followers = allowed
+                .clone()
+                .filter(|&index| self.can_batch_writes(index));
+            self.write_follower =
+                followers.max_by_key(|&index| (self.nodes[index].is_local, rng.random::<u32>()));
+        }
+        let selected = [self.write_follower, self.get_leader()]
+            .into_iter()
+            .flatten()
+            .find(|&index| is_allowed(index))
             .or_else(|| self.select_fallback(allowed, rng))?;
         self.add_cost(selected, WRITE_COST);
         Some(selected)
@@ -370,6 +439,7 @@ mod tests {
             is_ready: true,
             watermark: Timestamp::from_unix_millis(NOW_MS - lag_ms),
             reads_per_second: 0,
+            cluster_writes_per_second: 0,
             pending_reads: 0,
             queue_length: 0,
             leader: Some(0),
@@ -416,9 +486,49 @@ mod tests {
         let counts = count_reads(&mut router, NEWEST, 3000);
         let deviations = counts.iter().zip([800, 1100, 1100]);
         assert!(
-            (deviations.map(|(count, expected)| count.abs_diff(expected))).max() < Some(5),
+            deviations
+                .map(|(count, expected)| count.abs_diff(expected))
+                .max()
+                < Some(5),
             "{counts:?}"
         );
+    }
+
+    /// Sends 100 writes a second for 3 s. Returns the nodes that get those of the last second.
+    fn list_write_targets(
+        router: &mut Router,
+        reports: &mut [Report],
+        cluster_writes_per_second: u32,
+    ) -> Vec<usize> {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let send_write = |_| {
+            let now = router.updated_at + Duration::from_millis(10);
+            for report in &mut *reports {
+                (report.received_at, report.cluster_writes_per_second) =
+                    (now, cluster_writes_per_second);
+            }
+            router.update(reports.iter().copied().map(Some), now);
+            router.select_for_write(|_| true, &mut rng).unwrap()
+        };
+        let mut targets = Vec::from_iter((0..300).map(send_write)).split_off(200);
+        targets.dedup();
+        targets
+    }
+
+    #[test]
+    fn few_writes_in_a_busy_cluster_go_through_one_healthy_follower() {
+        let now = Instant::now();
+        let mut router = Router::new([true, false, true].into_iter(), now);
+        let mut reports = [create_report(now, 0); 3];
+        assert_eq!(list_write_targets(&mut router, &mut reports, 3500), [0]);
+        assert_eq!(list_write_targets(&mut router, &mut reports, 30_000), [2]);
+        reports[2].silence = FOLLOWER_RESPONSE_TIMEOUT;
+        assert_eq!(list_write_targets(&mut router, &mut reports, 30_000), [1]);
+        reports[1] = create_report(now, 200);
+        assert_eq!(list_write_targets(&mut router, &mut reports, 30_000), [0]);
+        reports = [create_report(now, 0); 3];
+        (0..20_000).for_each(|_| router.write_share.record_write());
+        assert_eq!(list_write_targets(&mut router, &mut reports, 30_000), [0]);
     }
 
     #[test]

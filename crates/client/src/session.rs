@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidegate_core::{Error, Metric, Result, SessionToken};
+use tidegate_core::{Error, Metric, Result, SessionToken, VectorType};
 use tidegate_proto::{
-    CreateCollectionRequest, DeleteCollectionRequest, GetRequest, GetResponse, ReadOperation,
-    SearchRequest, SearchResponse, Upsert, WriteOperation, WriteRequest, WriteResponse,
+    CreateCollectionRequest, CreateKeyRequest, DeleteAliasRequest, DeleteCollectionRequest,
+    DeleteKeyRequest, GetRequest, GetResponse, KeyDefinition, ListKeysRequest, ReadOperation,
+    SearchRequest, SearchResponse, SetAliasRequest, TextAttributes, TextQuery,
+    UpdateCollectionRequest, Upsert, WriteOperation, WriteRequest, WriteResponse,
 };
 
 use crate::{Client, Route};
@@ -24,7 +26,10 @@ impl From<SessionToken> for TokenCell {
 impl TokenCell {
     /// Returns the encoded token, or an empty string if there is none yet.
     pub fn get(&self) -> String {
-        (self.0.lock().as_ref()).map_or_else(String::new, SessionToken::encode)
+        self.0
+            .lock()
+            .as_ref()
+            .map_or_else(String::new, SessionToken::encode)
     }
 
     /// Makes the token cover `token` as well. An empty string changes nothing.
@@ -78,7 +83,7 @@ impl Session {
         }
     }
 
-    /// Returns the token, for example to store it in a cookie. Empty before the first response.
+    /// Returns the token, with which another process can continue. Empty before the first response.
     pub fn get_token(&self) -> String {
         self.token.get()
     }
@@ -88,8 +93,19 @@ impl Session {
         self.token.merge(token)
     }
 
-    /// Sends any read. A token in its options is merged into the session first.
+    /// Makes this session cover all of `tokens`, such as those of overlapping requests. After an
+    /// error the session is unchanged.
+    pub fn merge_tokens(&self, tokens: impl IntoIterator<Item = impl AsRef<str>>) -> Result<()> {
+        let merged = TokenCell::default();
+        for token in tokens {
+            merged.merge(token.as_ref())?;
+        }
+        self.merge_token(&merged.get())
+    }
+
+    /// Sends any read. The tokens in its options are merged into the session first.
     pub async fn read<O: ReadOperation>(&self, mut request: O) -> Result<O::Response> {
+        request.merge_tokens()?;
         let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = self.client.read(request, &self.route).await;
         let mut response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
@@ -100,6 +116,7 @@ impl Session {
 
     /// Sends any write. [`Client::write`] describes the errors.
     pub async fn write<O: WriteOperation>(&self, mut request: O) -> Result<WriteResponse> {
+        request.merge_tokens()?;
         let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = self.client.write(request, &self.route).await;
         let response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
@@ -129,11 +146,38 @@ impl Session {
         dimension: u32,
         metric: Metric,
     ) -> Result<WriteResponse> {
+        self.create_collection_with_type(collection, dimension, metric, VectorType::Float32)
+            .await
+    }
+
+    /// Creates a collection that rounds the vectors of its rows to `vector_type`.
+    pub async fn create_collection_with_type(
+        &self,
+        collection: &str,
+        dimension: u32,
+        metric: Metric,
+        vector_type: VectorType,
+    ) -> Result<WriteResponse> {
         self.write(CreateCollectionRequest {
             collection: collection.to_owned(),
             dimension,
             metric: metric.to_string(),
+            vector_type: vector_type.to_string(),
             ..CreateCollectionRequest::default()
+        })
+        .await
+    }
+
+    /// Replaces the attributes that the collection's text index covers. No `names` drop the index.
+    pub async fn set_text_attributes(
+        &self,
+        collection: &str,
+        names: Vec<String>,
+    ) -> Result<WriteResponse> {
+        self.write(UpdateCollectionRequest {
+            collection: collection.to_owned(),
+            text_attributes: Some(TextAttributes { names }),
+            ..UpdateCollectionRequest::default()
         })
         .await
     }
@@ -145,6 +189,48 @@ impl Session {
             ..DeleteCollectionRequest::default()
         })
         .await
+    }
+
+    /// Makes `name` another name of `collection`. An existing alias moves atomically.
+    pub async fn set_alias(&self, name: &str, collection: &str) -> Result<WriteResponse> {
+        self.write(SetAliasRequest {
+            name: name.to_owned(),
+            collection: collection.to_owned(),
+            options: None,
+        })
+        .await
+    }
+
+    /// Deletes the alias `name`. Its collection stays.
+    pub async fn delete_alias(&self, name: &str) -> Result<WriteResponse> {
+        self.write(DeleteAliasRequest {
+            name: name.to_owned(),
+            options: None,
+        })
+        .await
+    }
+
+    /// Creates an API key and returns it. This revokes an earlier key with the same name.
+    pub async fn create_key(&self, definition: KeyDefinition) -> Result<String> {
+        let request = CreateKeyRequest {
+            definition: Some(definition),
+            ..CreateKeyRequest::default()
+        };
+        Ok(self.write(request).await?.key)
+    }
+
+    /// Revokes the API key called `name`.
+    pub async fn delete_key(&self, name: &str) -> Result<WriteResponse> {
+        self.write(DeleteKeyRequest {
+            name: name.to_owned(),
+            options: None,
+        })
+        .await
+    }
+
+    /// Returns the definitions of the API keys in the log.
+    pub async fn list_keys(&self) -> Result<Vec<KeyDefinition>> {
+        Ok(self.read(ListKeysRequest::default()).await?.keys)
     }
 
     /// Inserts or replaces `upserts` atomically.
@@ -178,6 +264,45 @@ impl Session {
             collection: collection.to_owned(),
             vector,
             k,
+            ..SearchRequest::default()
+        })
+        .await
+    }
+
+    /// Returns the nearest row for each of the `k` values of the attribute `group_by` that are nearest to `vector`.
+    pub async fn search_groups(
+        &self,
+        collection: &str,
+        vector: Vec<f32>,
+        k: u32,
+        group_by: &str,
+    ) -> Result<SearchResponse> {
+        self.read(SearchRequest {
+            collection: collection.to_owned(),
+            vector,
+            k,
+            group_by: group_by.to_owned(),
+            ..SearchRequest::default()
+        })
+        .await
+    }
+
+    /// Returns the `k` rows most relevant to `query` and `vector`, or by BM25 alone without `vector`.
+    pub async fn search_text(
+        &self,
+        collection: &str,
+        query: &str,
+        vector: Option<Vec<f32>>,
+        k: u32,
+    ) -> Result<SearchResponse> {
+        self.read(SearchRequest {
+            collection: collection.to_owned(),
+            vector: vector.unwrap_or_default(),
+            k,
+            text: Some(TextQuery {
+                query: query.to_owned(),
+                weight: None,
+            }),
             ..SearchRequest::default()
         })
         .await

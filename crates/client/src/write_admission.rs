@@ -2,7 +2,7 @@
 //!
 //! The leader limits the queue in its log, but cannot see the writes that wait in the network and in
 //! its sockets. The client sees the whole delay, and its refusal costs the leader nothing. See
-//! `journal/write-admission.md`.
+//! `journal/decisions/log/write-admission.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,7 +38,9 @@ impl WriteAdmission {
     }
 
     pub fn try_admit(&mut self, now: Instant) -> Option<WritePermit> {
-        let is_admitted = (self.limit).admit(now - self.created_at, self.count_outstanding());
+        let is_admitted = self
+            .limit
+            .admit(now - self.created_at, self.count_outstanding());
         if !is_admitted {
             self.refused_at = Some(now);
         }
@@ -50,11 +52,13 @@ impl WriteAdmission {
 
     pub fn record_success(&mut self, permit: WritePermit, now: Instant) {
         let (time, latency) = (now - self.created_at, now - permit.admitted_at);
-        (self.limit).record_results(time, 1, latency, self.count_outstanding() - 1);
+        self.limit
+            .record_results(time, 1, latency, self.count_outstanding() - 1);
     }
 
     pub fn is_leader_overloaded(&self, now: Instant) -> bool {
-        (self.refused_at).is_some_and(|time| now - time < OVERLOAD_PERIOD)
+        self.refused_at
+            .is_some_and(|time| now - time < OVERLOAD_PERIOD)
     }
 
     fn count_outstanding(&self) -> usize {

@@ -3,25 +3,35 @@
 //! A command is encoded once, by the node that accepts the request. Decoding borrows ids, vectors
 //! and attributes from the log entry. Field and variant order are part of the stored format.
 
+mod condition;
 pub mod cost;
 mod outcome;
 pub mod restore;
 pub mod staged;
+mod upsert;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
-pub use self::outcome::{CommandOutcome, Progress};
+pub use self::condition::Condition;
+pub use self::outcome::{CommandOutcome, StagingProgress};
+pub use self::upsert::Upsert;
 use crate::{CollectionSettings, Error, IndexKind, Result, Timestamp};
+
+/// The metadata key of an API key is this prefix and its name.
+pub const API_KEY_PREFIX: &str = "api_key/";
+
+/// Precedes [`RowChanges::scope`] at the end of an encoded command or part.
+const SCOPE_TAG: u8 = 1;
 
 /// One atomic change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command<'a> {
     /// The bytes of a UUIDv7. Commands with the same id apply at most once.
     pub request_id: Option<[u8; 16]>,
-    /// Name of the collection, resolved when the command is applied.
+    /// Name or alias of the collection, resolved when the command is applied.
     pub collection: &'a str,
     /// The change.
     #[serde(borrow)]
@@ -70,7 +80,7 @@ pub enum Operation<'a> {
         changes: RowChanges<'a>,
         /// The [`cost`] that the accepting node estimated from its rows.
         cost: Duration,
-        /// If the stored rows that it updates are larger, the result is [`Progress::RowsTooLarge`].
+        /// If the stored rows that it updates are larger, the result is [`StagingProgress::RowsTooLarge`].
         max_row_bytes: usize,
     },
     /// Like [`Staged`](Self::Staged), with the same bound on the preparation and the commit. It
@@ -82,6 +92,23 @@ pub enum Operation<'a> {
         /// See [`BoundedChangeRows`](Self::BoundedChangeRows).
         max_row_bytes: usize,
     },
+    /// Like [`CreateCollection`](Self::CreateCollection), with `text_attributes`, which an existing
+    /// collection must have too.
+    CreateTextCollection(CollectionSettings, Vec<String>),
+    /// Replaces the collection's `text_attributes`.
+    SetTextAttributes(Vec<String>),
+    /// Makes this name an alias of the collection, and of no other.
+    SetAlias(&'a str),
+    /// Removes the alias that the command has in place of a collection.
+    DeleteAlias,
+    /// Like [`CommitRestore`](Self::CommitRestore), and gives the restored collections aliases.
+    CommitRestoreWithAliases(
+        #[serde(borrow)] restore::RestoreCommit<'a>,
+        #[serde(borrow)] Vec<restore::RestoredAlias<'a>>,
+    ),
+    /// Stores the encoded API key whose name is the command's collection. `None` removes it.
+    #[serde(borrow)]
+    SetKey(Option<&'a [u8]>),
 }
 
 /// Everything that one write can ask for. All of it applies, or none.
@@ -95,6 +122,10 @@ pub struct RowChanges<'a> {
     pub conditional_deletes: Vec<&'a str>,
     /// A filter as JSON text.
     pub delete_if: Option<&'a str>,
+    /// A filter as JSON text, which every stored row that the write names must pass. It needs cluster
+    /// version 4, and is encoded after the command or part that has the other fields.
+    #[serde(skip)]
+    pub scope: Option<&'a str>,
 }
 
 /// A compare-and-set of one metadata key.
@@ -134,23 +165,6 @@ pub struct AttributeUpdate<'a> {
     pub attributes: &'a str,
 }
 
-/// Requires a row to be at a known version.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Condition<'a> {
-    /// The row id.
-    pub id: &'a str,
-    /// The expected commit timestamp of the row. [`Timestamp::ZERO`] requires the row to be absent.
-    pub commit_timestamp: Timestamp,
-}
-
-impl Condition<'static> {
-    /// A condition that never holds, because no row has its `commit_timestamp`.
-    pub const UNSATISFIABLE: Self = Self {
-        id: "outcome-query",
-        commit_timestamp: Timestamp(u64::MAX),
-    };
-}
-
 /// Changes to rows with distinct ids.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Write<'a> {
@@ -162,24 +176,21 @@ pub struct Write<'a> {
     pub deletes: SmallVec<[&'a str; 1]>,
 }
 
-/// A whole row.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Upsert<'a> {
-    /// The row id.
-    pub id: &'a str,
-    /// Little-endian float32 components, without alignment.
-    #[serde(serialize_with = "serialize_bytes")]
-    pub vector: &'a [u8],
-    /// A compact JSON object.
-    pub attributes: &'a str,
-}
-
 const _: () = assert!(
     cfg!(target_endian = "little"),
     "vectors are stored little-endian"
 );
 
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
+/// Returns the first field of an encoded [`Command`], and the bytes after it.
+fn split_request_id(bytes: &[u8]) -> Option<(Option<[u8; 16]>, &[u8])> {
+    match bytes {
+        [0, rest @ ..] => Some((None, rest)),
+        [1, rest @ ..] => rest.split_first_chunk().map(|(id, rest)| (Some(*id), rest)),
+        _ => None,
+    }
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     const INFALLIBLE: &str = "every sequence in a command has a known length";
     let size = postcard::experimental::serialized_size(value).expect(INFALLIBLE);
     let mut bytes = vec![0; size];
@@ -187,29 +198,23 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
+fn encode_with_scope(value: &impl Serialize, scope: Option<&str>) -> Vec<u8> {
+    match scope {
+        None => encode_value(value),
+        Some(scope) => encode_value(&(value, SCOPE_TAG, scope)),
+    }
 }
 
-impl<'a> Upsert<'a> {
-    /// Creates an upsert that borrows its fields.
-    pub fn new(id: &'a str, vector: &'a [f32], attributes: &'a str) -> Self {
-        Self {
-            id,
-            vector: bytemuck::cast_slice(vector),
-            attributes,
-        }
+/// Returns the scope that `suffix` consists of.
+fn decode_scope(suffix: &[u8]) -> Option<&str> {
+    match postcard::take_from_bytes(suffix) {
+        Ok(((SCOPE_TAG, scope), [])) => Some(scope),
+        _ => None,
     }
+}
 
-    /// Returns the components of the vector.
-    pub fn iter_components(&self) -> impl ExactSizeIterator<Item = f32> + 'a {
-        self.vector
-            .as_chunks()
-            .0
-            .iter()
-            .copied()
-            .map(f32::from_le_bytes)
-    }
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl<'a> Operation<'a> {
@@ -229,13 +234,26 @@ impl<'a> Operation<'a> {
         }
     }
 
+    /// Returns the [`RowChanges::scope`] of an operation that is not staged.
+    pub fn get_scope(&self) -> Option<&'a str> {
+        match self {
+            Self::ChangeRows { changes, .. } | Self::BoundedChangeRows { changes, .. } => {
+                changes.scope
+            }
+            _ => None,
+        }
+    }
+
     /// Returns whether the operation can make the rows or the indexes larger.
     pub fn may_grow_data(&self) -> bool {
         let adds_rows = |base: &ConditionalWrite<'_>| {
             !(base.write.upserts.is_empty() && base.updates.is_empty())
         };
         match self {
-            Self::CreateCollection(_) | Self::SetIndexKind(_) => true,
+            Self::CreateTextCollection(..) | Self::CreateCollection(_) | Self::SetIndexKind(_) => {
+                true
+            }
+            Self::SetTextAttributes(names) => !names.is_empty(),
             Self::Write(write) => !write.upserts.is_empty(),
             Self::ConditionalWrite(write) => adds_rows(write),
             Self::ChangeRows { changes, .. } | Self::BoundedChangeRows { changes, .. } => {
@@ -247,7 +265,13 @@ impl<'a> Operation<'a> {
                 }
                 _ => false,
             },
-            Self::DropCollection | Self::SetMetadata(_) | Self::CommitRestore(_) => false,
+            Self::DropCollection
+            | Self::SetKey(_)
+            | Self::SetMetadata(_)
+            | Self::CommitRestore(_)
+            | Self::CommitRestoreWithAliases(..)
+            | Self::SetAlias(_)
+            | Self::DeleteAlias => false,
         }
     }
 }
@@ -255,31 +279,65 @@ impl<'a> Operation<'a> {
 impl<'a> Command<'a> {
     /// Returns the log representation.
     pub fn encode(&self) -> Vec<u8> {
-        encode_value(self)
+        encode_with_scope(self, self.operation.get_scope())
     }
 
     /// Returns a command with the same `request_id` and no rows, which every cluster version accepts.
     /// It gets the first result of that id. If there is none, it is refused, so it never applies.
     pub fn to_outcome_query(&self) -> Self {
+        Self::create_outcome_query(self.request_id, self.collection)
+    }
+
+    /// Returns the [outcome query](Self::to_outcome_query) of a command with these fields.
+    pub fn create_outcome_query(request_id: Option<[u8; 16]>, collection: &'a str) -> Self {
         Self {
+            request_id,
+            collection,
             operation: Operation::ConditionalWrite(ConditionalWrite {
                 conditions: vec![Condition::UNSATISFIABLE],
                 ..ConditionalWrite::default()
             }),
-            ..*self
         }
     }
 
     /// Returns the `request_id` of the log representation, without parsing the other fields.
     pub fn decode_request_id(bytes: &[u8]) -> Option<[u8; 16]> {
-        postcard::take_from_bytes::<Option<_>>(bytes).ok()?.0
+        split_request_id(bytes)?.0
+    }
+
+    /// Returns whether the log representation has an [`Operation::Write`], without parsing its rows.
+    pub fn is_plain_write(bytes: &[u8]) -> bool {
+        const WRITE_VARIANT_INDEX: u32 = 2;
+        split_request_id(bytes).is_some_and(|(_, rest)| {
+            matches!(
+                postcard::from_bytes::<(&[u8], u32)>(rest),
+                Ok((_, WRITE_VARIANT_INDEX))
+            )
+        })
+    }
+
+    /// Returns the `collection` of the log representation, without parsing the operation.
+    pub fn decode_collection(bytes: &[u8]) -> Option<&str> {
+        let ((_, collection), _) =
+            postcard::take_from_bytes::<(Option<[u8; 16]>, _)>(bytes).ok()?;
+        Some(collection)
     }
 
     /// Parses the log representation.
     pub fn decode(bytes: &'a [u8]) -> Result<Self> {
-        let cause = match postcard::take_from_bytes(bytes) {
+        let cause = match postcard::take_from_bytes::<Self>(bytes) {
             Ok((command, [])) => return Ok(command),
-            Ok((_, rest)) => format!("it ends with {} unknown bytes", rest.len()),
+            Ok((mut command, suffix)) => match (&mut command.operation, decode_scope(suffix)) {
+                (
+                    Operation::ChangeRows { changes, .. }
+                    | Operation::BoundedChangeRows { changes, .. },
+                    Some(scope),
+                ) => {
+                    changes.scope = Some(scope);
+                    return Ok(command);
+                }
+                _ => format!("it ends with {} unknown bytes", suffix.len()),
+            },
             Err(error) => error.to_string(),
         };
         Err(Error::invalid_argument(format!(
@@ -293,6 +351,27 @@ mod tests {
     use smallvec::smallvec;
 
     use super::*;
+
+    #[test]
+    fn partial_decoding_agrees_with_the_encoder() {
+        for request_id in [None, Some([2; 16])] {
+            for (operation, expected) in [
+                (Operation::Write(Write::default()), true),
+                (Operation::DropCollection, false),
+                (Operation::SetIndexKind(None), false),
+            ] {
+                let bytes = Command {
+                    request_id,
+                    collection: "ab",
+                    operation,
+                }
+                .encode();
+                assert_eq!(Command::decode_request_id(&bytes), request_id);
+                assert_eq!(Command::is_plain_write(&bytes), expected);
+                assert!(!Command::is_plain_write(&bytes[..4]));
+            }
+        }
+    }
 
     #[test]
     fn write_round_trips() {
@@ -310,6 +389,6 @@ mod tests {
             format!("{:?}", Command::decode(&bytes).unwrap()),
             format!("{command:?}")
         );
-        assert!(upsert.iter_components().eq([1.0, -2.5]));
+        assert_eq!(*upsert.decode_vector(), [1.0, -2.5]);
     }
 }

@@ -3,7 +3,7 @@
 use std::os::fd::AsFd;
 
 /// Selects CUBIC for `socket` on Linux. BBR paces a stream of bursts at about its mean rate, which
-/// delays each burst and drains a backlog slowly. See `journal/striped-replication.md`.
+/// delays each burst and drains a backlog slowly. See `journal/decisions/log/striped-replication.md`.
 pub fn select_cubic(socket: impl AsFd) {
     // The choice affects only speed, so a system that refuses it is no error.
     #[cfg(target_os = "linux")]

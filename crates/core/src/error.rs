@@ -144,6 +144,12 @@ impl Error {
         Self::new(ErrorCode::Overloaded, message).with_retry_after_ms(retry_after_ms)
     }
 
+    /// Creates the refusal of a command whose vectors were rounded for another collection of its name.
+    /// It is not recorded under the `request_id`.
+    pub fn vector_type_changed() -> Self {
+        Self::unavailable("the collection's vector_type changed before the write was applied")
+    }
+
     /// Creates the `NOT_FOUND` error for the collection `name`.
     pub fn collection_not_found(name: &str) -> Self {
         Self::new(

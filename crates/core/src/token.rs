@@ -4,23 +4,24 @@
 //!
 //! | Bytes | Field |
 //! |---|---|
-//! | 1 | format version: 1, or 2 for a merge across epochs |
+//! | 1 | format version: 1, or 2 with further positions |
 //! | 8 | cluster id |
 //! | 4 | epoch |
 //! | 8 | timestamp |
-//! | 1 | version 2 only: the number of other epochs, 1 to 8 |
-//! | 12 each | version 2 only: the other epochs, ascending: epoch (4), timestamp (8) |
+//! | 1 | version 2 only: the number of further positions, 1 to 8 |
+//! | 12 each | version 2 only: those positions, ascending: epoch (4), timestamp (8) |
 //! | 16 each | up to 16 own rows, newest first: commit timestamp (8), row key (8) |
 //! | 4 | CRC-32 of the preceding bytes |
 //!
-//! Nodes issue only version 1.
+//! A further position is that of another epoch, after a merge, or the Raft term of an epoch. A term has
+//! the complement of its epoch, and a timestamp whose upper 32 bits are set. A merge keeps the highest
+//! timestamp for each epoch field, so clients of release 0.3 keep the highest term without knowing of it.
 
 use std::cmp::Reverse;
 use std::fmt;
 use std::str::FromStr;
 
 use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -30,17 +31,27 @@ use crate::validation::quote;
 use crate::{Error, ErrorCode, Result, Timestamp};
 
 const FORMAT_VERSION: u8 = 1;
-const MERGED_FORMAT_VERSION: u8 = 2;
+const EXTENDED_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 21;
 const POSITION_BYTES: usize = 12;
-const MAX_MERGED_POSITIONS: usize = 8;
+const MAX_EXTRA_POSITIONS: usize = 8;
+/// The upper bits of a position that holds a term. No commit has such a timestamp.
+const TERM_PREFIX: u64 = (u32::MAX as u64) << 32;
 const OWN_ROW_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 4;
 const MAX_BINARY_BYTES: usize = HEADER_BYTES
-    + (1 + MAX_MERGED_POSITIONS * POSITION_BYTES)
+    + (1 + MAX_EXTRA_POSITIONS * POSITION_BYTES)
     + MAX_OWN_ROWS * OWN_ROW_BYTES
     + CHECKSUM_BYTES;
 const _: () = assert!(MAX_BINARY_BYTES.div_ceil(3) * 4 <= MAX_TOKEN_BYTES);
+
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+static URL_SAFE_NO_PAD: std::sync::LazyLock<base64::engine::Simd> =
+    std::sync::LazyLock::new(|| {
+        base64::engine::Simd::url_safe(base64::engine::general_purpose::NO_PAD)
+    });
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
 /// Identifies the history to which a timestamp belongs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +60,28 @@ pub struct ClusterIdentity {
     pub cluster_id: u64,
     /// Increases when an operator recovers the cluster without some of its members.
     pub epoch: u32,
+}
+
+/// A history, and an upper bound on the Raft term in which a timestamp was committed.
+///
+/// A deposed leader's uncommitted entries can have the same timestamps as its successor's writes.
+/// If a forced recovery keeps the former and loses the latter, only the term tells them apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClusterTerm {
+    /// The cluster and the epoch.
+    pub identity: ClusterIdentity,
+    /// The term within that epoch, or 0 below cluster version 4.
+    pub term: u32,
+}
+
+impl ClusterIdentity {
+    /// Returns `term` of this epoch.
+    pub fn with_term(self, term: u32) -> ClusterTerm {
+        ClusterTerm {
+            identity: self,
+            term,
+        }
+    }
 }
 
 /// The 64-bit hash of a row id. Tokens name rows by it because ids are too long.
@@ -64,29 +97,55 @@ impl RowKey {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct OwnRow {
     commit_timestamp: Timestamp,
     key: RowKey,
 }
 
-/// A timestamp in the history of one epoch.
+/// A timestamp in the history of one epoch, or an encoded term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct EpochPosition {
     epoch: u32,
     timestamp: Timestamp,
 }
 
+impl EpochPosition {
+    fn from_term(epoch: u32, term: u32) -> Self {
+        Self {
+            epoch: !epoch,
+            timestamp: Timestamp(TERM_PREFIX | u64::from(term)),
+        }
+    }
+
+    /// Returns the epoch and the term, if [`Self::from_term`] made this position.
+    fn decode_term(self) -> Option<(u32, u32)> {
+        (self.timestamp.0 >= TERM_PREFIX).then_some((!self.epoch, self.timestamp.0 as u32))
+    }
+}
+
 /// What a session has written and observed. Parse it with [`FromStr`]; encode it with
 /// [`SessionToken::encode`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct SessionToken {
     identity: ClusterIdentity,
     timestamp: Timestamp,
     /// Newest first, with distinct keys.
     own_rows: SmallVec<[OwnRow; MAX_OWN_ROWS]>,
-    /// The latest position in each other epoch of merged tokens, until a node has validated them.
-    merged_positions: Vec<EpochPosition>,
+    /// The term, and the positions of merged tokens from other epochs until a node has validated them.
+    extra_positions: SmallVec<[EpochPosition; 2]>,
+}
+
+/// The derived implementation would clone the rows one by one.
+impl Clone for SessionToken {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self {
+            own_rows: SmallVec::from_slice(&self.own_rows),
+            extra_positions: SmallVec::from_slice(&self.extra_positions),
+            ..*self
+        }
+    }
 }
 
 impl SessionToken {
@@ -96,20 +155,30 @@ impl SessionToken {
             identity,
             timestamp,
             own_rows: SmallVec::new(),
-            merged_positions: Vec::new(),
+            extra_positions: SmallVec::new(),
         }
     }
 
-    /// Returns a token from `identity` that covers `timestamp`, and `sent` if there is one.
-    pub fn extend(sent: Option<Self>, identity: ClusterIdentity, timestamp: Timestamp) -> Self {
-        let mut token = sent.unwrap_or_else(|| Self::new(identity, timestamp));
-        token.advance(identity, timestamp);
+    /// Returns a token from `issuer` that covers `timestamp`, and `sent` if there is one.
+    pub fn extend(sent: Option<Self>, issuer: ClusterTerm, timestamp: Timestamp) -> Self {
+        let mut token = sent.unwrap_or_else(|| Self::new(issuer.identity, timestamp));
+        token.advance(issuer, timestamp);
         token
     }
 
     /// Returns the cluster and epoch that issued the token.
     pub fn get_identity(&self) -> ClusterIdentity {
         self.identity
+    }
+
+    /// Returns the highest term that the token has seen in its own epoch.
+    pub fn get_term(&self) -> ClusterTerm {
+        let mut terms = self
+            .extra_positions
+            .iter()
+            .filter_map(|position| position.decode_term());
+        let own = terms.find(|&(epoch, _)| epoch == self.identity.epoch);
+        self.identity.with_term(own.map_or(0, |(_, term)| term))
     }
 
     /// Returns the timestamp that a read with this token must cover.
@@ -122,14 +191,23 @@ impl SessionToken {
         self.own_rows.iter().map(|row| row.key)
     }
 
-    /// Calls `validate` with each identity and timestamp that a node's history must contain.
+    /// Calls `validate` with each term and timestamp that a node's history must contain.
     pub fn validate_positions(
         &self,
-        mut validate: impl FnMut(ClusterIdentity, Timestamp) -> Result<()>,
+        mut validate: impl FnMut(ClusterTerm, Timestamp) -> Result<()>,
     ) -> Result<()> {
+        validate(self.get_term(), self.timestamp)?;
         let cluster_id = self.identity.cluster_id;
-        for EpochPosition { epoch, timestamp } in self.iter_positions() {
-            validate(ClusterIdentity { cluster_id, epoch }, timestamp)?;
+        for position in &self.extra_positions {
+            let (epoch, term, timestamp) = match position.decode_term() {
+                Some((epoch, _)) if epoch == self.identity.epoch => continue,
+                Some((epoch, term)) => (epoch, term, Timestamp::ZERO),
+                None => (position.epoch, 0, position.timestamp),
+            };
+            validate(
+                ClusterIdentity { cluster_id, epoch }.with_term(term),
+                timestamp,
+            )?;
         }
         Ok(())
     }
@@ -139,7 +217,7 @@ impl SessionToken {
             epoch: self.identity.epoch,
             timestamp: self.timestamp,
         };
-        std::iter::once(latest).chain(self.merged_positions.iter().copied())
+        std::iter::once(latest).chain(self.extra_positions.iter().copied())
     }
 
     fn covers_position(&self, position: EpochPosition) -> bool {
@@ -147,28 +225,33 @@ impl SessionToken {
             .any(|own| own.epoch == position.epoch && own.timestamp >= position.timestamp)
     }
 
-    /// Raises the token's timestamp to at least `timestamp`, and marks it as issued by `identity`.
+    /// Raises the token's timestamp to at least `timestamp`, and marks it as issued by `issuer`.
     ///
     /// The token must have passed [`Self::validate_positions`] in that epoch.
-    pub fn advance(&mut self, identity: ClusterIdentity, timestamp: Timestamp) {
-        self.merged_positions.clear();
-        self.identity = identity;
+    pub fn advance(&mut self, issuer: ClusterTerm, timestamp: Timestamp) {
+        self.identity = issuer.identity;
+        let term = issuer.term.max(self.get_term().term);
+        self.extra_positions.clear();
+        if term > 0 {
+            self.extra_positions
+                .push(EpochPosition::from_term(self.identity.epoch, term));
+        }
         self.timestamp = self.timestamp.max(timestamp);
     }
 
-    /// Records a write that upserted the rows `keys`. Of a longer list, the first 16 are kept.
+    /// Records a write that upserted the rows `keys`, last row first. The first 16 keys are kept.
     pub fn record_write(
         &mut self,
         commit_timestamp: Timestamp,
         keys: impl IntoIterator<Item = RowKey>,
     ) {
         self.timestamp = self.timestamp.max(commit_timestamp);
-        let rows = keys.into_iter().take(MAX_OWN_ROWS);
-        self.own_rows.extend(rows.map(|key| OwnRow {
-            commit_timestamp,
-            key,
-        }));
-        self.trim_own_rows();
+        for key in keys.into_iter().take(MAX_OWN_ROWS) {
+            self.insert_own_row(OwnRow {
+                commit_timestamp,
+                key,
+            });
+        }
     }
 
     /// Makes this token cover `other` as well. The operation is commutative and idempotent.
@@ -179,7 +262,7 @@ impl SessionToken {
     ///
     /// # Errors
     ///
-    /// `INVALID_TOKEN` if the tokens belong to different clusters, or to more than nine epochs.
+    /// `INVALID_TOKEN` if the tokens belong to different clusters, or to too many epochs.
     pub fn merge(&mut self, other: &Self) -> Result<()> {
         self.merge_response(other, None)
     }
@@ -189,27 +272,32 @@ impl SessionToken {
         other.validate_cluster(self.identity.cluster_id)?;
         let (timestamp, epoch) =
             (self.timestamp, self.identity.epoch).max((other.timestamp, other.identity.epoch));
-        let mut positions: Vec<_> = (self.iter_positions())
+        let mut positions: SmallVec<[EpochPosition; 2]> = self
+            .iter_positions()
             .filter(|&position| !sent.is_some_and(|sent| sent.covers_position(position)))
             .chain(other.iter_positions())
             .filter(|position| position.epoch != epoch)
             .collect();
         positions.sort_unstable_by_key(|position| (position.epoch, Reverse(position.timestamp)));
         positions.dedup_by_key(|position| position.epoch);
-        if positions.len() > MAX_MERGED_POSITIONS {
+        if positions.len() > MAX_EXTRA_POSITIONS {
             return Err(Error::new(
                 ErrorCode::InvalidToken,
-                format!(
-                    "a merge can span at most {} epochs; use the tokens in a request first",
-                    MAX_MERGED_POSITIONS + 1
-                ),
+                "a merge can span at most 9 epochs, or 4 from cluster version 4; use the tokens \
+                 in a request first",
             ));
         }
         (self.timestamp, self.identity.epoch) = (timestamp, epoch);
-        self.merged_positions = positions;
+        self.extra_positions = positions;
         if self.own_rows != other.own_rows {
-            self.own_rows.extend_from_slice(&other.own_rows);
-            self.trim_own_rows();
+            // Writes of two epochs can share a timestamp, so the greater list always goes first.
+            let mut other_rows = other.own_rows.clone();
+            if other_rows > self.own_rows {
+                std::mem::swap(&mut self.own_rows, &mut other_rows);
+            }
+            for row in other_rows {
+                self.insert_own_row(row);
+            }
         }
         Ok(())
     }
@@ -237,9 +325,9 @@ impl SessionToken {
     pub fn encode_into<'a>(&self, text: &'a mut [u8; MAX_TOKEN_BYTES]) -> &'a str {
         let mut buffer = [0; MAX_BINARY_BYTES];
         let mut cursor = &mut buffer[..];
-        let is_merged = !self.merged_positions.is_empty();
+        let is_merged = !self.extra_positions.is_empty();
         cursor.put_u8(if is_merged {
-            MERGED_FORMAT_VERSION
+            EXTENDED_FORMAT_VERSION
         } else {
             FORMAT_VERSION
         });
@@ -247,8 +335,8 @@ impl SessionToken {
         cursor.put_u32_le(self.identity.epoch);
         cursor.put_u64_le(self.timestamp.0);
         if is_merged {
-            cursor.put_u8(self.merged_positions.len() as u8);
-            for position in &self.merged_positions {
+            cursor.put_u8(self.extra_positions.len() as u8);
+            for position in &self.extra_positions {
                 cursor.put_u32_le(position.epoch);
                 cursor.put_u64_le(position.timestamp.0);
             }
@@ -280,38 +368,43 @@ impl SessionToken {
         let mut token = Self::new(identity, Timestamp(payload.get_u64_le()));
         let position_count = match version {
             FORMAT_VERSION => 0,
-            MERGED_FORMAT_VERSION => usize::from(payload.try_get_u8().ok()?),
+            EXTENDED_FORMAT_VERSION => usize::from(payload.try_get_u8().ok()?),
             _ => return None,
         };
         let row_bytes = payload.len().checked_sub(position_count * POSITION_BYTES)?;
-        if position_count > MAX_MERGED_POSITIONS
+        if position_count > MAX_EXTRA_POSITIONS
             || row_bytes % OWN_ROW_BYTES != 0
             || row_bytes > MAX_OWN_ROWS * OWN_ROW_BYTES
         {
             return None;
         }
         for _ in 0..position_count {
-            token.merged_positions.push(EpochPosition {
+            token.extra_positions.push(EpochPosition {
                 epoch: payload.get_u32_le(),
                 timestamp: Timestamp(payload.get_u64_le()),
             });
         }
-        while payload.has_remaining() {
-            token.own_rows.push(OwnRow {
-                commit_timestamp: Timestamp(payload.get_u64_le()),
-                key: RowKey(payload.get_u64_le()),
-            });
-        }
+        let rows = payload.chunks_exact(OWN_ROW_BYTES);
+        token.own_rows.extend(rows.map(|mut row| OwnRow {
+            commit_timestamp: Timestamp(row.get_u64_le()),
+            key: RowKey(row.get_u64_le()),
+        }));
         Some(token)
     }
 
     /// Keeps the newest rows. Their age does not count, because timestamps include clock jumps.
-    fn trim_own_rows(&mut self) {
+    ///
+    /// The rows of one write share a timestamp, and stay in the order of their insertion.
+    fn insert_own_row(&mut self, row: OwnRow) {
         let rows = &mut self.own_rows;
-        rows.sort_unstable_by_key(|row| (row.key, Reverse(row.commit_timestamp)));
-        rows.dedup_by_key(|row| row.key);
-        rows.sort_unstable_by_key(|row| (Reverse(row.commit_timestamp), row.key));
-        rows.truncate(MAX_OWN_ROWS);
+        let index = rows.partition_point(|own| own.commit_timestamp >= row.commit_timestamp);
+        match rows.iter().position(|own| own.key == row.key) {
+            Some(old_index) if old_index < index => return,
+            Some(old_index) => _ = rows.remove(old_index),
+            None if index == MAX_OWN_ROWS => return,
+            None => rows.truncate(MAX_OWN_ROWS - 1),
+        }
+        rows.insert(index, row);
     }
 }
 
@@ -349,7 +442,8 @@ mod tests {
     fn generate_token(rng: &mut StdRng) -> SessionToken {
         let mut token = SessionToken::new(IDENTITY, Timestamp(rng.random_range(0..1 << 33)));
         for _ in 0..rng.random_range(0..6) {
-            let timestamp = Timestamp::from_unix_millis(rng.random_range(0..5000));
+            // The range is wide, because two writes never share a timestamp.
+            let timestamp = Timestamp(rng.random_range(0..1 << 32));
             let keys: Vec<_> = (0..rng.random_range(0..20))
                 .map(|_| RowKey(rng.random_range(0..40)))
                 .collect();
@@ -449,8 +543,8 @@ mod tests {
     fn list_positions(token: &SessionToken) -> Vec<(u32, u64)> {
         let decoded: SessionToken = token.encode().parse().unwrap();
         let mut positions = Vec::new();
-        let record_position = |identity: ClusterIdentity, timestamp: Timestamp| {
-            positions.push((identity.epoch, timestamp.0));
+        let record_position = |term: ClusterTerm, timestamp: Timestamp| {
+            positions.push((term.identity.epoch, timestamp.0));
             Ok(())
         };
         decoded.validate_positions(record_position).unwrap();
@@ -470,6 +564,31 @@ mod tests {
             assert_eq!(decoded.own_rows, old.own_rows);
             assert_eq!(decoded, merged);
         }
+    }
+
+    #[test]
+    fn a_token_keeps_the_highest_term_of_each_epoch_until_a_node_has_validated_it() {
+        let make_term = |epoch, term| ClusterIdentity { epoch, ..IDENTITY }.with_term(term);
+        let mut old = SessionToken::extend(None, make_term(0, 5), Timestamp(10));
+        old.advance(make_term(0, 4), Timestamp(9));
+        assert_eq!(old.get_term(), make_term(0, 5));
+
+        let new = SessionToken::extend(None, make_term(1, 2), Timestamp(20));
+        let mut merged: SessionToken = merge(&old, &new).encode().parse().unwrap();
+        let mut validated = Vec::new();
+        let record_position = |term, timestamp: Timestamp| {
+            validated.push((term, timestamp.0));
+            Ok(())
+        };
+        merged.validate_positions(record_position).unwrap();
+        let expected = [
+            (make_term(1, 2), 20),
+            (make_term(0, 0), 10),
+            (make_term(0, 5), 0),
+        ];
+        assert_eq!(validated, expected);
+        merged.advance(make_term(1, 1), Timestamp(20));
+        assert_eq!(merged, new);
     }
 
     #[test]
@@ -512,7 +631,7 @@ mod tests {
         let error = merged.merge(&create_epoch_token(9, 99)).unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidToken);
         assert_eq!(list_positions(&merged), expected);
-        merged.advance(merged.identity, Timestamp::ZERO);
+        merged.advance(merged.get_term(), Timestamp::ZERO);
         assert_eq!(list_positions(&merged), expected[..1]);
     }
 
@@ -525,7 +644,8 @@ mod tests {
             ClusterIdentity {
                 epoch: 1,
                 ..IDENTITY
-            },
+            }
+            .with_term(0),
             Timestamp(1 << 61),
         );
         old.record_write(Timestamp(1 << 60 | 2), [RowKey(99)]);
@@ -537,6 +657,27 @@ mod tests {
     }
 
     #[test]
+    fn later_writes_displace_the_rows_of_one_write_in_upsert_order() {
+        let keys = Vec::from_iter((0..16).map(|index| RowKey::from_id(&index.to_string())));
+        let mut first = SessionToken::new(IDENTITY, Timestamp::ZERO);
+        let mut overlapping = first.clone();
+        first.record_write(Timestamp(1), keys.iter().copied());
+        let later_keys = [RowKey(9), keys[2], RowKey(7), RowKey(8)];
+        let mut sequential = first.clone();
+        sequential.record_write(Timestamp(2), later_keys);
+        overlapping.record_write(Timestamp(2), later_keys);
+        let expected = [&later_keys, &keys[..2], &keys[3..13]].concat();
+        for token in [
+            merge(&first, &overlapping),
+            merge(&overlapping, &first),
+            merge(&sequential, &first),
+            sequential,
+        ] {
+            assert_eq!(Vec::from_iter(token.iter_own_rows()), expected);
+        }
+    }
+
+    #[test]
     fn the_newest_rows_are_kept_whatever_the_time_between_writes() {
         for interval_ms in [1, 3000, 90_000] {
             let mut token = SessionToken::new(IDENTITY, Timestamp::ZERO);
@@ -544,7 +685,7 @@ mod tests {
             for index in 0..20 {
                 token.record_write(get_timestamp(index), [RowKey(index)]);
             }
-            token.advance(IDENTITY, get_timestamp(100_000));
+            token.advance(IDENTITY.with_term(0), get_timestamp(100_000));
             token.record_write(get_timestamp(100_001), []);
             assert!(token.iter_own_rows().eq((4..20).rev().map(RowKey)));
             token.record_write(get_timestamp(100_002), (20..23).map(RowKey));

@@ -10,11 +10,12 @@ use std::time::Duration;
 use uuid::Uuid;
 
 pub use self::attributes::{normalize_attributes, normalize_attributes_to_depth};
+use crate::command::Upsert;
 use crate::limits::{
     MAX_COLLECTION_NAME_BYTES, MAX_COMPONENT_MAGNITUDE, MAX_DIMENSION, MAX_ID_BYTES,
-    MAX_TIMEOUT_MS, MIN_COSINE_COMPONENT,
+    MAX_TEXT_ATTRIBUTE_NAME_BYTES, MAX_TEXT_ATTRIBUTES, MAX_TIMEOUT_MS, MIN_COSINE_COMPONENT,
 };
-use crate::{CollectionSettings, Error, Metric, Result, SessionToken};
+use crate::{CollectionSettings, Error, Metric, Result, SessionToken, VectorType};
 
 /// Most characters of a user's text that an error message repeats.
 const MAX_QUOTED_CHARACTERS: usize = 80;
@@ -25,6 +26,27 @@ pub fn quote(text: &str) -> String {
         Some((end, _)) => format!("{:?}...", &text[..end]),
         None => format!("{text:?}"),
     }
+}
+
+/// Checks the `text_attributes` of a collection.
+pub fn validate_text_attributes(names: &[String]) -> Result<()> {
+    validate_range(
+        "number of text_attributes",
+        names.len(),
+        0,
+        MAX_TEXT_ATTRIBUTES,
+    )?;
+    for (index, name) in names.iter().enumerate() {
+        let field = format_args!("text_attributes[{index}] size in bytes");
+        validate_range(field, name.len(), 1, MAX_TEXT_ATTRIBUTE_NAME_BYTES)?;
+        if names[..index].contains(name) {
+            return Err(Error::invalid_argument(format!(
+                "text_attributes[{index}] repeats the name {}",
+                quote(name)
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Checks that `minimum <= value <= maximum`.
@@ -44,15 +66,20 @@ pub fn validate_range(
 
 /// Checks that `name` is a valid collection name: one URL path segment without control characters.
 pub fn validate_collection_name(name: &str) -> Result<()> {
+    validate_name("collection name", name)
+}
+
+/// Checks a `name` that stands for a collection in `field`.
+pub fn validate_name(field: impl Display, name: &str) -> Result<()> {
     validate_range(
-        "collection name length in bytes",
+        format_args!("{field} length in bytes"),
         name.len(),
         1,
         MAX_COLLECTION_NAME_BYTES,
     )?;
     if name == "." || name == ".." || name.contains(|c: char| c == '/' || c.is_control()) {
         return Err(Error::invalid_argument(format!(
-            "collection name must not be \".\" or \"..\", or contain \"/\" or a control character, got {}",
+            "{field} must not be \".\" or \"..\", or contain \"/\" or a control character, got {}",
             quote(name)
         )));
     }
@@ -120,6 +147,60 @@ pub fn validate_vector_for_collection(
     Ok(())
 }
 
+/// Makes the checks of [`validate_vector_for_collection`] and [`validate_vector`] on the vector of
+/// `row`, as the collection would store it.
+#[inline]
+pub fn validate_row_vector(
+    field: impl Display,
+    row: &Upsert<'_>,
+    settings: CollectionSettings,
+) -> Result<()> {
+    if (row.vector_type, settings.vector_type) == (VectorType::Float16, VectorType::Float32) {
+        return Err(Error::vector_type_changed());
+    }
+    let magnitude = settings
+        .vector_type
+        .round_component(row.vector_type.find_max_magnitude(row.vector));
+    if row.vector.len() == settings.dimension * row.vector_type.get_component_bytes()
+        && magnitude <= MAX_COMPONENT_MAGNITUDE
+        && (magnitude >= MIN_COSINE_COMPONENT || settings.metric != Metric::Cosine)
+    {
+        return Ok(());
+    }
+    explain_invalid_vector(&field, row, settings)
+}
+
+#[cold]
+fn explain_invalid_vector(
+    field: &dyn Display,
+    row: &Upsert<'_>,
+    settings: CollectionSettings,
+) -> Result<()> {
+    let (size_bytes, component_bytes) = (row.vector.len(), row.vector_type.get_component_bytes());
+    if !size_bytes.is_multiple_of(component_bytes) {
+        return Err(Error::invalid_argument(format!(
+            "{field} size must be a multiple of {component_bytes} bytes, got {size_bytes}"
+        )));
+    }
+    let (vector, vector_type) = (row.decode_vector(), settings.vector_type);
+    if vector_type == VectorType::Float32 || vector.len() != settings.dimension {
+        validate_vector_for_collection(field, vector.iter().copied(), settings)?;
+    }
+    validate_vector(field, &vector)?;
+    let overflows = |&component: &f32| vector_type.round_component(component).is_infinite();
+    Err(Error::invalid_argument(
+        match vector.iter().position(overflows) {
+            Some(index) => format!(
+                "{field}[{index}] overflows vector_type float16, whose largest magnitude is 65504, got {}",
+                vector[index]
+            ),
+            None => format!(
+                "{field} is a zero vector in vector_type float16 (no component reaches 3e-8), which has no cosine similarity"
+            ),
+        },
+    ))
+}
+
 /// Parses a `request_id`, which must be a UUIDv7.
 pub fn parse_request_id(text: &str) -> Result<Uuid> {
     Uuid::try_parse(text)
@@ -171,10 +252,7 @@ mod tests {
             (Metric::Dot, true),
             (Metric::L2, true),
         ] {
-            let settings = CollectionSettings {
-                dimension: 2,
-                metric,
-            };
+            let settings = CollectionSettings::new(2, metric);
             let result =
                 validate_vector_for_collection("vector", [0.0, 1e-30].into_iter(), settings);
             assert_eq!(result.is_ok(), expected);

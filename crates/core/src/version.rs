@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::command::Operation;
+use crate::command::{Condition, Operation};
 use crate::{Error, ErrorCode, Result};
 
 /// The release of this build.
@@ -12,7 +12,7 @@ pub const RELEASE_VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Selects the commands, filter semantics, peer messages and shared formats that a cluster uses.
 ///
-/// The log records it, and it only rises. A build supports every version up to [`Self::CURRENT`].
+/// The log records it, and it only rises. A build reads the data of every version up to [`Self::CURRENT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ClusterVersion {
     /// Release 0.1, which records no version.
@@ -21,11 +21,20 @@ pub enum ClusterVersion {
     V2 = 2,
     /// Release 0.3.
     V3 = 3,
+    /// Release 0.4.
+    V4 = 4,
 }
 
 impl ClusterVersion {
     /// The highest version that this build supports.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
+
+    /// The lowest version at which this build accepts writes, or peers of an earlier release.
+    pub const OLDEST_ACTIVE: Self = Self::V3;
+
+    /// What an operator must do with a cluster below [`Self::OLDEST_ACTIVE`].
+    pub const MIGRATION_INSTRUCTION: &str = "a rolling upgrade needs cluster version 3; from an \
+        earlier version, stop all nodes and start all of them with the new binary";
 
     /// The metadata key whose value is the version's number, as a little-endian `u32`.
     pub const METADATA_KEY: &str = "cluster_version";
@@ -41,6 +50,7 @@ impl ClusterVersion {
             0 | 1 => Ok(Self::V1),
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
             _ => Err(UnsupportedVersion(number)),
         }
     }
@@ -57,9 +67,20 @@ impl ClusterVersion {
         Err(Error::new(ErrorCode::FailedPrecondition, message))
     }
 
+    /// Returns whether this build works with a peer that supports `max_cluster_version`, in a
+    /// cluster at the version with `number`.
+    pub fn accepts_peer(number: u32, max_cluster_version: u32) -> bool {
+        let oldest = Self::OLDEST_ACTIVE.to_number();
+        max_cluster_version > oldest || number.min(max_cluster_version) == oldest
+    }
+
     /// Returns `FAILED_PRECONDITION` unless a node with `max_cluster_version` supports this version.
     pub fn check_node(self, max_cluster_version: u32) -> Result<()> {
         match Self::from_number(max_cluster_version) {
+            Ok(supported) if supported < Self::OLDEST_ACTIVE => Err(Error::new(
+                ErrorCode::FailedPrecondition,
+                Self::MIGRATION_INSTRUCTION,
+            )),
             Ok(supported) if supported < self => {
                 let message = format!(
                     "the cluster is at version {self}, but the node's release supports only \
@@ -80,16 +101,28 @@ impl Operation<'_> {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn get_required_version(&self) -> ClusterVersion {
         match self {
-            Self::BoundedChangeRows { .. } | Self::BoundedStaged { .. } => ClusterVersion::V3,
-            Self::CreateCollection(_)
-            | Self::DropCollection
+            _ if self.get_scope().is_some() => ClusterVersion::V4,
+            Self::SetKey(_)
+            | Self::CreateTextCollection(..)
+            | Self::SetTextAttributes(_)
+            | Self::SetAlias(_)
+            | Self::DeleteAlias
+            | Self::CommitRestoreWithAliases(..) => ClusterVersion::V4,
+            Self::BoundedChangeRows { changes, .. } => {
+                Condition::get_required_version(&changes.base.conditions).max(ClusterVersion::V3)
+            }
+            Self::ChangeRows { changes, .. } => {
+                Condition::get_required_version(&changes.base.conditions).max(ClusterVersion::V2)
+            }
+            Self::ConditionalWrite(write) => Condition::get_required_version(&write.conditions),
+            // The node that divides a write into parts has checked its version.
+            Self::BoundedStaged { .. } => ClusterVersion::V3,
+            Self::CreateCollection(settings) => settings.get_required_version(),
+            Self::DropCollection
             | Self::Write(_)
             | Self::SetIndexKind(_)
-            | Self::ConditionalWrite(_)
             | Self::SetMetadata(_) => ClusterVersion::V1,
-            Self::CommitRestore(_) | Self::ChangeRows { .. } | Self::Staged(_) => {
-                ClusterVersion::V2
-            }
+            Self::CommitRestore(_) | Self::Staged(_) => ClusterVersion::V2,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Synthetic unit vectors that behave like text embeddings.
+//! Synthetic unit vectors in well-separated topics.
 //!
 //! A vector is the sum of a domain center, a topic center, a low-rank offset in the domain's
 //! subspace and a small full-rank residual. Topic sizes follow a power law.
@@ -141,17 +141,26 @@ impl Generator {
 
     /// Returns the vectors `start..start + row_count`, generated on all cores.
     pub fn generate_rows(&self, start: u64, row_count: usize) -> Matrix {
-        let mut values = vec![0.0; row_count * self.dimension];
-        let rows = values
-            .par_chunks_mut(self.dimension)
-            .with_min_len(256)
-            .enumerate();
-        rows.for_each(|(offset, vector)| self.fill_vector(start + offset as u64, vector));
-        Matrix {
-            dimension: self.dimension,
-            values,
-        }
+        generate_matrix(self.dimension, start, row_count, |index, vector| {
+            self.fill_vector(index, vector);
+        })
     }
+}
+
+/// Returns the rows that `fill_vector` writes for the indexes `start..start + row_count`.
+pub(crate) fn generate_matrix(
+    dimension: usize,
+    start: u64,
+    row_count: usize,
+    fill_vector: impl Fn(u64, &mut [f32]) + Sync,
+) -> Matrix {
+    let mut values = vec![0.0; row_count * dimension];
+    let rows = values
+        .par_chunks_mut(dimension)
+        .with_min_len(256)
+        .enumerate();
+    rows.for_each(|(offset, vector)| fill_vector(start + offset as u64, vector));
+    Matrix { dimension, values }
 }
 
 #[cfg(test)]

@@ -3,12 +3,14 @@
 //! Each attribute is found and decoded at most once, so the cost is about the sum of the sizes of
 //! the filter and the row, not their product.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use crate::expression::{Condition, Expression, are_arrays_equal, has_typed_key};
 use crate::json::JsonText;
+use crate::path::{PATH_SEPARATOR, visit_nested_values};
 use crate::scalar::Scalar;
 use crate::value::RowValue;
 
@@ -20,7 +22,15 @@ const SORT_PASS_COUNT: usize = 16;
 pub(crate) struct CompiledExpression {
     /// Ordered by [`get_sort_key`].
     names: Vec<Arc<str>>,
-    expression: Expression<usize>,
+    /// The names that are nested paths, in lexicographic order.
+    paths: Vec<Arc<str>>,
+    expression: Expression<NameReference>,
+}
+
+#[derive(Debug)]
+struct NameReference {
+    index: usize,
+    is_path: bool,
 }
 
 /// Most names differ in length, which is cheaper to compare than their text.
@@ -34,23 +44,61 @@ fn find_name(names: &[Arc<str>], name: &str) -> Result<usize, usize> {
 
 impl CompiledExpression {
     pub fn new(expression: &Expression) -> Self {
-        let mut names = Vec::new();
-        expression.visit_names(&mut |name| {
+        let (mut names, mut paths) = (Vec::new(), Vec::new());
+        expression.visit_conditions(&mut |name, _| {
             if let Err(index) = find_name(&names, name) {
-                names.insert(index, Arc::clone(name));
+                names.insert(index, Arc::clone(&name.text));
             }
+            paths.extend(name.is_path().then(|| Arc::clone(&name.text)));
         });
+        paths.sort_unstable();
+        paths.dedup();
         Self {
-            expression: expression
-                .map_names(&|name| find_name(&names, name).expect("every name was added")),
+            expression: expression.map_names(&|name| NameReference {
+                index: find_name(&names, name).expect("every name was added"),
+                is_path: name.is_path(),
+            }),
             names,
+            paths,
+        }
+    }
+
+    /// Returns whether a path leads into `value`, which is at `prefix`.
+    fn has_path_into(&self, prefix: &str, value: JsonText<'_>) -> bool {
+        let iter_prefix = || prefix.bytes().chain([PATH_SEPARATOR as u8]);
+        value.may_have_members() && {
+            let paths = &self.paths;
+            let index = paths.partition_point(|path| path.bytes().lt(iter_prefix()));
+            let suffix = paths.get(index).and_then(|path| path.strip_prefix(prefix));
+            suffix.is_some_and(|suffix| suffix.starts_with(PATH_SEPARATOR))
+        }
+    }
+
+    /// Adds the nested values of a top-level member to `cache`, which has an entry for each name.
+    fn read_nested_values<'a>(&self, name: &str, text: JsonText<'a>, cache: &mut [Attribute<'a>]) {
+        if self.has_path_into(name, text) {
+            let mut path = String::with_capacity(64) + name;
+            visit_nested_values(text, &mut path, &mut |path, value| {
+                if let Ok(index) = find_name(&self.names, path) {
+                    cache[index].add_text(value);
+                }
+                self.has_path_into(path, value)
+            });
         }
     }
 
     pub fn matches(&self, attributes: &str) -> bool {
-        let mut members = (JsonText::new(attributes).iter_members().into_iter()).flatten();
+        let mut members = JsonText::new(attributes)
+            .iter_members()
+            .into_iter()
+            .flatten();
         let mut cache: SmallVec<[_; 4]> = self.names.iter().map(|_| Attribute::Unread).collect();
-        self.expression.evaluate(&mut |&index, condition| {
+        let mut nested_cache = SmallVec::<[_; 4]>::new();
+        if !self.paths.is_empty() {
+            nested_cache.resize_with(self.names.len(), || Attribute::Unread);
+        }
+        self.expression.evaluate(&mut |name, condition| {
+            let &NameReference { index, is_path } = name;
             while matches!(cache[index], Attribute::Unread)
                 && let Some((name, text)) = members.next()
             {
@@ -59,8 +107,14 @@ impl CompiledExpression {
                 {
                     cache[member_index] = Attribute::Text(text);
                 }
+                if !self.paths.is_empty() {
+                    self.read_nested_values(&name, text, &mut nested_cache);
+                }
             }
-            cache[index].matches(condition)
+            match &mut cache[index] {
+                Attribute::Unread if is_path => nested_cache[index].matches(condition),
+                attribute => attribute.matches(condition),
+            }
         })
     }
 }
@@ -69,13 +123,23 @@ enum Attribute<'a> {
     /// Not among the members that were read so far.
     Unread,
     Text(JsonText<'a>),
+    /// The values of a path that has several.
+    Texts(Vec<JsonText<'a>>),
     Scalar(RowValue<'a>),
     Array(Array<'a>),
     /// An object, or another value that only `$exists` matches.
     Incomparable,
 }
 
-impl Attribute<'_> {
+impl<'a> Attribute<'a> {
+    fn add_text(&mut self, text: JsonText<'a>) {
+        match self {
+            Self::Text(first) => *self = Self::Texts(vec![*first, text]),
+            Self::Texts(texts) => texts.push(text),
+            _ => *self = Self::Text(text),
+        }
+    }
+
     #[inline]
     fn matches(&mut self, condition: &Condition) -> bool {
         match self {
@@ -83,9 +147,13 @@ impl Attribute<'_> {
             _ if matches!(condition, Condition::Exists) => true,
             Self::Text(text) => {
                 *self = match text.iter_elements() {
-                    Some(elements) => Self::Array(Array::new(elements)),
+                    Some(_) => Self::Array(Array::new(&[*text])),
                     None => RowValue::new(*text).map_or(Self::Incomparable, Self::Scalar),
                 };
+                self.matches(condition)
+            }
+            Self::Texts(texts) => {
+                *self = Self::Array(Array::new(texts));
                 self.matches(condition)
             }
             Self::Scalar(value) => condition.matches_value(value),
@@ -95,20 +163,33 @@ impl Attribute<'_> {
     }
 }
 
+/// The scalars of an array, or of all values of a path.
 struct Array<'a> {
     values: Vec<RowValue<'a>>,
-    has_only_scalars: bool,
+    /// The part of `values` from each array that has only scalars.
+    array_ranges: SmallVec<[Range<usize>; 1]>,
     pass_count: usize,
     order: Option<Box<ArrayOrder>>,
 }
 
 impl<'a> Array<'a> {
-    fn new(elements: impl Iterator<Item = JsonText<'a>>) -> Self {
-        let mut element_count = 0;
-        let elements = elements.inspect(|_| element_count += 1);
-        let values: Vec<_> = elements.filter_map(RowValue::new).collect();
+    fn new(texts: &[JsonText<'a>]) -> Self {
+        let (mut values, mut array_ranges) = (Vec::new(), SmallVec::new());
+        for &text in texts {
+            let Some(elements) = text.iter_elements() else {
+                values.extend(RowValue::new(text));
+                continue;
+            };
+            let mut range = values.len()..values.len();
+            values.extend(
+                elements
+                    .inspect(|_| range.end += 1)
+                    .filter_map(RowValue::new),
+            );
+            array_ranges.extend((range.end == values.len()).then_some(range));
+        }
         Self {
-            has_only_scalars: values.len() == element_count,
+            array_ranges,
             values,
             pass_count: 0,
             order: None,
@@ -118,14 +199,17 @@ impl<'a> Array<'a> {
     fn matches(&mut self, condition: &Condition) -> bool {
         let values = &self.values;
         if let Condition::EqualsArray(operands) = condition {
-            return self.has_only_scalars && are_arrays_equal(values.iter().map(Some), operands);
+            let mut arrays = self.array_ranges.iter().map(|range| &values[range.clone()]);
+            return arrays.any(|array| are_arrays_equal(array.iter().map(Some), operands));
         }
         self.pass_count += 1;
         let is_long_list = matches!(condition, Condition::In(keys) if keys.len() > values.len());
         if is_long_list || self.pass_count.min(values.len()) <= SORT_PASS_COUNT {
             return values.iter().any(|value| condition.matches_value(value));
         }
-        let order = (self.order).get_or_insert_with(|| Box::new(ArrayOrder::new(values)));
+        let order = self
+            .order
+            .get_or_insert_with(|| Box::new(ArrayOrder::new(values)));
         match condition {
             Condition::In(keys) if has_typed_key(keys) => {
                 contains_any(&order.by_key, |index| values[index].get_key(), keys)
@@ -133,7 +217,10 @@ impl<'a> Array<'a> {
             Condition::In(keys) => {
                 contains_any(&order.by_scalar, |index| &values[index].scalar, keys)
             }
-            _ => (order.extremes.iter()).any(|&index| condition.matches_value(&values[index])),
+            _ => order
+                .extremes
+                .iter()
+                .any(|&index| condition.matches_value(&values[index])),
         }
     }
 }

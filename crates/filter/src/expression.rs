@@ -4,22 +4,25 @@ use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use tidegate_text::TermSet;
+
 use crate::json::JsonText;
+use crate::path::{AttributeName, has_value_at};
 use crate::scalar::Scalar;
 use crate::value::{Operand, RowValue};
 
 /// A Boolean combination of conditions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Expression<Name = Arc<str>> {
+pub enum Expression<Name = AttributeName> {
     /// Every operand holds. True without operands.
     And(Vec<Self>),
     /// Some operand holds. False without operands.
     Or(Vec<Self>),
     /// The operand does not hold.
     Not(Box<Self>),
-    /// `condition` holds for the top-level attribute `name`.
+    /// `condition` holds for the attribute `name`, or for one of the values of a nested path.
     Attribute {
-        /// The attribute's name, taken literally: a dot does not select a nested value.
+        /// The attribute's name.
         name: Name,
         /// What its value must satisfy.
         condition: Condition,
@@ -38,6 +41,8 @@ pub enum Condition {
     EqualsArray(Arc<Vec<Operand>>),
     /// The value or one of its elements has the operand's type and compares to it as given.
     Compare(Comparison, Operand),
+    /// The value or one of its elements is a string with all these terms, of which there is at least one.
+    Match(Arc<TermSet>),
 }
 
 /// How a value must relate to an operand.
@@ -55,7 +60,7 @@ pub enum Comparison {
 
 impl Comparison {
     #[inline]
-    fn accepts_ordering(self, ordering: Option<Ordering>) -> bool {
+    pub(crate) fn accepts_ordering(self, ordering: Option<Ordering>) -> bool {
         ordering.is_some_and(|ordering| match self {
             Self::Greater => ordering.is_gt(),
             Self::GreaterOrEqual => ordering.is_ge(),
@@ -79,13 +84,16 @@ impl<Name> Expression<Name> {
         }
     }
 
-    /// Returns the result for every row, if empty filters alone decide it.
+    /// Returns the result for every row, if empty filters and empty lists alone decide it.
     pub(crate) fn find_constant_result(&self) -> Option<bool> {
         let (operands, deciding_result) = match self {
             Self::And(operands) => (operands, false),
             Self::Or(operands) => (operands, true),
             Self::Not(operand) => return Some(!operand.find_constant_result()?),
-            Self::Attribute { .. } => return None,
+            Self::Attribute { condition, .. } => {
+                return matches!(condition, Condition::In(keys) if keys.is_empty())
+                    .then_some(false);
+            }
         };
         let mut is_constant = true;
         for result in operands.iter().map(Self::find_constant_result) {
@@ -97,14 +105,25 @@ impl<Name> Expression<Name> {
         is_constant.then_some(!deciding_result)
     }
 
-    pub(crate) fn visit_names(&self, visit: &mut impl FnMut(&Name)) {
+    pub(crate) fn visit_conditions(&self, visit: &mut impl FnMut(&Name, &Condition)) {
         match self {
             Self::And(operands) | Self::Or(operands) => {
-                (operands.iter()).for_each(|operand| operand.visit_names(visit));
+                operands
+                    .iter()
+                    .for_each(|operand| operand.visit_conditions(visit));
             }
-            Self::Not(operand) => operand.visit_names(visit),
-            Self::Attribute { name, .. } => visit(name),
+            Self::Not(operand) => operand.visit_conditions(visit),
+            Self::Attribute { name, condition } => visit(name, condition),
         }
+    }
+
+    /// Counts the `$match` conditions.
+    pub(crate) fn count_matches(&self) -> usize {
+        let mut match_count = 0;
+        self.visit_conditions(&mut |_, condition| {
+            match_count += usize::from(matches!(condition, Condition::Match(_)))
+        });
+        match_count
     }
 
     pub(crate) fn map_names<T>(&self, convert: &impl Fn(&Name) -> T) -> Expression<T> {
@@ -134,9 +153,14 @@ impl Expression {
     /// Reads `attributes` once for each condition, which is fastest for a few conditions.
     pub(crate) fn matches(&self, attributes: &str) -> bool {
         let attributes = JsonText::new(attributes);
-        self.evaluate(&mut |name, condition| match attributes.find_member(name) {
-            Some(value) => condition.matches_text(value),
-            None => condition.matches_missing_attribute(),
+        self.evaluate(&mut |name, condition| {
+            if name.is_path() {
+                return condition.matches_path(attributes, name);
+            }
+            match attributes.find_member(name) {
+                Some(value) => condition.matches_text(value),
+                None => condition.matches_missing_attribute(),
+            }
         })
     }
 }
@@ -147,23 +171,43 @@ impl Condition {
         matches!(self, Self::In(operands) if operands.first() == Some(&Scalar::Null))
     }
 
+    fn matches_path(&self, attributes: JsonText<'_>, path: &str) -> bool {
+        let mut nested_result = None;
+        for (name, value) in attributes.iter_members().into_iter().flatten() {
+            if name == path {
+                return self.matches_text(value);
+            }
+            if nested_result != Some(true) {
+                let mut is_match = |value| *nested_result.insert(self.matches_text(value));
+                has_value_at(path, (&name, value), &mut is_match);
+            }
+        }
+        nested_result.unwrap_or_else(|| self.matches_missing_attribute())
+    }
+
     fn matches_text(&self, text: JsonText<'_>) -> bool {
         // Without a typed operand, the JSON scalar suffices and is cheaper to build.
         match self {
             Self::Exists => true,
-            Self::EqualsArray(operands) => (text.iter_elements())
+            Self::EqualsArray(operands) => text
+                .iter_elements()
                 .is_some_and(|elements| are_arrays_equal(elements.map(RowValue::new), operands)),
-            Self::In(keys) if !has_typed_key(keys) => has_match(text, |text| {
-                (text.to_scalar()).is_some_and(|scalar| contains_key(keys, &scalar))
+            Self::Match(terms) => text.has_element(|text| {
+                text.to_string()
+                    .is_some_and(|string| terms.is_contained_in(&string))
+            }),
+            Self::In(keys) if !has_typed_key(keys) => text.has_element(|text| {
+                text.to_scalar()
+                    .is_some_and(|scalar| contains_key(keys, &scalar))
             }),
             Self::Compare(comparison, operand) if operand.typed.is_none() => {
-                has_match(text, |text| {
-                    (text.to_scalar()).is_some_and(|scalar| {
+                text.has_element(|text| {
+                    text.to_scalar().is_some_and(|scalar| {
                         comparison.accepts_ordering(scalar.compare_within_type(&operand.scalar))
                     })
                 })
             }
-            _ => has_match(text, |text| {
+            _ => text.has_element(|text| {
                 RowValue::new(text).is_some_and(|value| self.matches_value(&value))
             }),
         }
@@ -175,21 +219,15 @@ impl Condition {
         match self {
             Self::Exists => true,
             Self::EqualsArray(_) => false,
+            Self::Match(terms) => {
+                matches!(&value.scalar, Scalar::String(string) if terms.is_contained_in(string))
+            }
             Self::In(keys) if has_typed_key(keys) => contains_key(keys, value.get_key()),
             Self::In(keys) => contains_key(keys, &value.scalar),
             Self::Compare(comparison, operand) => {
                 comparison.accepts_ordering(value.compare_with(operand))
             }
         }
-    }
-}
-
-/// Returns whether `text`, or one of its elements if it is an array, satisfies `is_match`.
-#[inline]
-fn has_match(text: JsonText<'_>, is_match: impl Fn(JsonText<'_>) -> bool) -> bool {
-    match text.iter_elements() {
-        Some(mut elements) => elements.any(is_match),
-        None => is_match(text),
     }
 }
 
@@ -209,7 +247,9 @@ pub(crate) fn are_arrays_equal<'a>(
     operands: &[Operand],
 ) -> bool {
     let is_next_element = |operand| {
-        (elements.next().flatten())
+        elements
+            .next()
+            .flatten()
             .is_some_and(|value| value.borrow().compare_with(operand) == Some(Ordering::Equal))
     };
     operands.iter().all(is_next_element) && elements.next().is_none()

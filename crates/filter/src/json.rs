@@ -37,8 +37,9 @@ impl<'a> JsonText<'a> {
         }
     }
 
+    /// Decodes a string. Returns `None` for any other value, and for an unpaired surrogate.
     #[inline]
-    fn to_string(self) -> Option<Cow<'a, str>> {
+    pub fn to_string(self) -> Option<Cow<'a, str>> {
         let content = self.0.strip_prefix('"')?.strip_suffix('"')?;
         if content.bytes().any(|byte| byte == b'\\') {
             serde_json::from_str(self.0).ok().map(Cow::Owned)
@@ -51,6 +52,21 @@ impl<'a> JsonText<'a> {
     #[inline]
     pub fn iter_elements(self) -> Option<impl Iterator<Item = JsonText<'a>> + Clone> {
         self.0.strip_prefix('[').map(Values)
+    }
+
+    /// Returns whether `is_match` holds for an element of an array, or for any other value itself.
+    #[inline]
+    pub fn has_element(self, mut is_match: impl FnMut(JsonText<'a>) -> bool) -> bool {
+        match self.iter_elements() {
+            Some(mut elements) => elements.any(is_match),
+            None => is_match(self),
+        }
+    }
+
+    /// Returns false only if the value neither is an object nor contains one.
+    #[inline]
+    pub fn may_have_members(self) -> bool {
+        self.0.starts_with(['{', '[']) && self.0.contains('{')
     }
 
     /// Iterates over the names and values of an object, or returns `None` for any other value.

@@ -1,4 +1,4 @@
-//! The filter language: MongoDB-style conditions on the top-level attributes of a row.
+//! The filter language: MongoDB-style conditions on the attributes of a row.
 //!
 //! ```
 //! let filter = tidegate_filter::Filter::parse(r#"{"team": "billing", "created": {"$gte": 17}}"#)?;
@@ -14,15 +14,22 @@
 //! - Comparisons match only values of the operand's type. Numbers compare exactly, and strings by
 //!   code point.
 //! - From cluster version 2, two UUIDs, date-times or large integers compare as a [`TypedValue`].
+//! - From cluster version 4, a row without the top-level name `a.b` is tested at that nested [path].
 //!
 //! Evaluation reads the attribute text in place and is deterministic, so a filter can be part of a
 //! log entry.
 
 mod compiled;
+pub mod elision;
 mod expression;
+mod group;
 pub mod json;
 mod parser;
+pub mod path;
+mod projection;
 mod scalar;
+mod scope;
+mod tautology;
 mod typed_value;
 mod value;
 
@@ -31,40 +38,29 @@ use std::sync::Arc;
 
 use compiled::CompiledExpression;
 pub use expression::{Comparison, Condition, Expression};
+pub use group::{GroupAttribute, GroupValue, GroupValues};
 pub use parser::{MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS};
+pub use path::AttributeName;
+pub use projection::Projection;
 pub use scalar::{Number, Scalar};
+pub use scope::Scope;
+use tidegate_core::limits::MAX_ATTRIBUTES_DEPTH;
 use tidegate_core::{ClusterVersion, Result};
 pub use typed_value::{DateTime, LargeInteger, Time, TypedValue};
 pub use value::Operand;
 
 /// Up to this many conditions, reading a row for each is faster than caching its attributes.
 const MAX_UNCOMPILED_CONDITIONS: usize = 3;
-
-/// Returns `FAILED_PRECONDITION` if a write at `version` would delete other rows than a read with
-/// the same filter selects. Reads always compare [`TypedValue`]s, and version 1 has no `delete_if`.
-pub fn check_delete_filters(
-    version: ClusterVersion,
-    delete_filter: Option<&str>,
-    has_delete_if: bool,
-) -> Result<()> {
-    if has_delete_if {
-        version.check_feature(ClusterVersion::V2, "delete_if")?;
-    }
-    if let Some(json) = delete_filter
-        && version < ClusterVersion::V2
-        && Filter::parse(json)? != Filter::parse_at_version(json, version)?
-    {
-        let feature = "a delete_filter with a UUID, a date-time or an integer beyond 64 bits";
-        version.check_feature(ClusterVersion::V2, feature)?;
-    }
-    Ok(())
-}
+/// Tokenizing ASCII text costs as much as this many passes over it. Other text costs up to 8 times more.
+const PASSES_PER_MATCH: usize = 8;
 
 /// A parsed filter. Filters that differ only in whitespace are equal.
 #[derive(Clone, Debug)]
 pub struct Filter {
     expression: Expression,
     condition_count: usize,
+    /// The most passes over a row's attributes that one test takes.
+    pass_count: usize,
     compiled: Option<Arc<CompiledExpression>>,
 }
 
@@ -85,7 +81,19 @@ impl Hash for Filter {
 impl Filter {
     fn new(expression: Expression) -> Self {
         let condition_count = expression.sum_over_conditions(&|_| 1);
+        // Each level of a path is read again, and each array equality visits all values of its path.
+        let (mut max_depth, mut array_equality_count) = (0, 0);
+        expression.visit_conditions(&mut |name, condition| {
+            if name.is_path() {
+                max_depth = max_depth.max(name.matches(path::PATH_SEPARATOR).count());
+                array_equality_count += usize::from(matches!(condition, Condition::EqualsArray(_)));
+            }
+        });
         Self {
+            pass_count: 1
+                + max_depth.min(MAX_ATTRIBUTES_DEPTH)
+                + array_equality_count
+                + PASSES_PER_MATCH * expression.count_matches(),
             compiled: (condition_count > MAX_UNCOMPILED_CONDITIONS)
                 .then(|| Arc::new(CompiledExpression::new(&expression))),
             condition_count,
@@ -107,6 +115,12 @@ impl Filter {
         parser::parse_filter(json, version).map(Self::new)
     }
 
+    /// Parses the filter of a read in a cluster at `version`, so that it selects the rows that a
+    /// delete would. Reads have had the meaning of version 3 since version 1.
+    pub fn parse_for_read(json: &str, version: ClusterVersion) -> Result<Self> {
+        Self::parse_at_version(json, version.max(ClusterVersion::V3))
+    }
+
     /// Returns whether a row passes. `attributes` is a JSON object without duplicate names.
     pub fn matches(&self, attributes: &str) -> bool {
         match &self.compiled {
@@ -120,12 +134,18 @@ impl Filter {
     /// short values can cost 40 times the estimate.
     pub fn estimate_row_cost(&self, attribute_bytes: usize) -> usize {
         const CONDITION_NANOSECONDS: usize = 12;
-        attribute_bytes + CONDITION_NANOSECONDS * self.condition_count
+        attribute_bytes * self.pass_count + CONDITION_NANOSECONDS * self.condition_count
     }
 
     /// Returns whether the filter is `{}` or reduces to it, and so passes every row.
     pub fn is_empty(&self) -> bool {
         self.expression.find_constant_result() == Some(true)
+    }
+
+    /// Like [`is_empty`](Self::is_empty), but also recognizes conditions that complement each other,
+    /// which can take about a millisecond. It never returns true if some row could fail the filter.
+    pub fn is_tautology(&self) -> bool {
+        self.is_empty() || tautology::is_tautology(&self.expression)
     }
 
     /// Returns each condition of the form `$eq` or `$in` that every matching row must satisfy, if
@@ -166,13 +186,22 @@ impl Filter {
     pub fn subtract(&self, other: &Self) -> Self {
         let conjuncts = self.get_conjuncts();
         // Filters of one shape have their common conjuncts at the same indexes.
-        let failures = (other.get_conjuncts().iter().enumerate())
+        let failures = other
+            .get_conjuncts()
+            .iter()
+            .enumerate()
             .filter(|&(index, conjunct)| conjuncts.get(index) != Some(conjunct))
             .map(|(_, conjunct)| Expression::Not(Box::new(conjunct.clone())));
         let failure = Expression::Or(failures.collect());
         Self::new(Expression::And(
             conjuncts.iter().cloned().chain([failure]).collect(),
         ))
+    }
+
+    /// Returns the filter that passes the rows that pass both this one and `other`.
+    pub fn intersect(&self, other: &Self) -> Self {
+        let operands = vec![self.expression.clone(), other.expression.clone()];
+        Self::new(parser::join_all(operands))
     }
 
     /// Returns the expressions that must all hold.
@@ -191,6 +220,11 @@ impl Filter {
                 Condition::EqualsArray(operands) => operands.len().max(1),
                 _ => 1,
             })
+    }
+
+    /// Returns whether the filter has a `$match` condition.
+    pub fn has_match(&self) -> bool {
+        self.expression.count_matches() > 0
     }
 
     /// Returns the syntax tree.

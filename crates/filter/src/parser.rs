@@ -7,9 +7,11 @@ use serde::de::IgnoredAny;
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_FILTER_DEPTH};
 use tidegate_core::validation::{quote, validate_range};
 use tidegate_core::{ClusterVersion, Error, Result};
+use tidegate_text::TermSet;
 
 use crate::expression::{Comparison, Condition, Expression};
 use crate::json::JsonText;
+use crate::path::AttributeName;
 use crate::scalar::Scalar;
 use crate::value::Operand;
 
@@ -19,6 +21,9 @@ pub const MAX_FILTER_BYTES: usize = 4 << 20;
 /// and so does an `$or` of equalities on one attribute. From cluster version 3, so do two equalities
 /// with an array, since a client may have to send two forms of one operand.
 pub const MAX_FILTER_CONDITIONS: usize = 1_024;
+
+/// Most `$match` conditions in one filter. Each of them tokenizes the row again.
+const MAX_MATCH_CONDITIONS: usize = 64;
 
 const SCALAR_TYPES: &str = "a string, a finite number, a boolean or null";
 
@@ -44,6 +49,12 @@ pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Expres
         condition_count,
         1,
         MAX_FILTER_CONDITIONS,
+    )?;
+    validate_range(
+        "filter $match count",
+        expression.count_matches(),
+        0,
+        MAX_MATCH_CONDITIONS,
     )?;
     Ok(expression)
 }
@@ -92,10 +103,17 @@ fn parse_object(
                     "{path} is not an attribute name or one of the operators $and, $or and $not"
                 )));
             }
-            _ if value.iter_members().is_some() => {
-                parse_operators(&Arc::from(&*name), value, &path, depth, version)?
-            }
-            _ => build_leaf(&Arc::from(&*name), parse_equality(value, &path, version)?),
+            _ if value.iter_members().is_some() => parse_operators(
+                &AttributeName::new(&name, version),
+                value,
+                &path,
+                depth,
+                version,
+            )?,
+            _ => build_leaf(
+                &AttributeName::new(&name, version),
+                parse_equality(value, &path, version)?,
+            ),
         });
     }
     Ok(join_all(operands))
@@ -120,7 +138,7 @@ fn parse_list(
 
 /// Parses `{"$gte": 1, "$lt": 9, ...}`, the conditions on the attribute `name`.
 fn parse_operators(
-    name: &Arc<str>,
+    name: &AttributeName,
     value: JsonText<'_>,
     path: &Path<'_>,
     depth: usize,
@@ -154,11 +172,12 @@ fn parse_operators(
                 Some(Scalar::Boolean(false)) => negate(build_leaf(name, Condition::Exists)),
                 _ => return Err(build_type_error(&path, "a boolean", operand)),
             },
-            "$not" => negate(parse_operators(name, operand, &path, depth + 1, version)?),
+            "$match" => build_leaf(name, parse_match(operand, &path, version)?),
+"$not" => negate(parse_operators(name, operand, &path, depth + 1, version)?),
             _ => {
                 return Err(Error::invalid_argument(format!(
                     "{path} is not one of the operators $eq, $ne, $in, $nin, $gt, $gte, $lt, $lte, \
-                         $exists and $not; filters do not apply to nested objects"
+                         $exists, $match and $not; test a nested value by its path, as in {{\"a.b\": 1}}"
                 )));
             }
         });
@@ -203,6 +222,19 @@ fn parse_membership(
     Ok(build_membership(keys))
 }
 
+fn parse_match(value: JsonText<'_>, path: &Path<'_>, version: ClusterVersion) -> Result<Condition> {
+    version.check_feature(ClusterVersion::V4, "$match")?;
+    let terms = TermSet::parse(path, &value.to_string().unwrap_or_default())?;
+    if terms.is_empty() {
+        return Err(build_type_error(
+            path,
+            "a string with a letter or a digit",
+            value,
+        ));
+    }
+    Ok(Condition::Match(Arc::new(terms)))
+}
+
 fn parse_operand(value: JsonText<'_>, path: &Path<'_>, version: ClusterVersion) -> Result<Operand> {
     Operand::new(value, version).ok_or_else(|| build_type_error(path, SCALAR_TYPES, value))
 }
@@ -214,8 +246,9 @@ fn parse_operands(
     version: ClusterVersion,
     mut add_operand: impl FnMut(Operand),
 ) -> Result<()> {
-    let elements =
-        (value.iter_elements()).ok_or_else(|| build_type_error(path, "an array", value))?;
+    let elements = value
+        .iter_elements()
+        .ok_or_else(|| build_type_error(path, "an array", value))?;
     for (index, element) in elements.enumerate() {
         add_operand(parse_operand(
             element,
@@ -240,9 +273,9 @@ fn build_membership(mut operands: Vec<Scalar<'static>>) -> Condition {
     Condition::In(Arc::new(operands))
 }
 
-fn build_leaf(name: &Arc<str>, condition: Condition) -> Expression {
+fn build_leaf(name: &AttributeName, condition: Condition) -> Expression {
     Expression::Attribute {
-        name: Arc::clone(name),
+        name: name.clone(),
         condition,
     }
 }
@@ -255,7 +288,7 @@ fn negate(expression: Expression) -> Expression {
 }
 
 /// Builds a conjunction without nested conjunctions.
-fn join_all(operands: Vec<Expression>) -> Expression {
+pub(crate) fn join_all(operands: Vec<Expression>) -> Expression {
     let mut flattened = Vec::with_capacity(operands.len());
     for operand in operands {
         match operand {

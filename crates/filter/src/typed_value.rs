@@ -147,7 +147,9 @@ fn parse_offset(text: &[u8]) -> Option<i32> {
 #[inline]
 fn parse_digits(digits: &[u8]) -> Option<u64> {
     digits.iter().try_fold(0, |value, digit| {
-        (digit.is_ascii_digit()).then(|| 10 * value + u64::from(digit - b'0'))
+        digit
+            .is_ascii_digit()
+            .then(|| 10 * value + u64::from(digit - b'0'))
     })
 }
 

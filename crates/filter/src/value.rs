@@ -45,7 +45,10 @@ impl Operand {
     pub(crate) fn into_keys(self) -> impl Iterator<Item = Scalar<'static>> {
         // A large integer also equals a stored float that it rounds to, as version 1 stored it.
         let has_scalar_key = self.typed.is_none() || matches!(self.scalar, Scalar::Number(_));
-        (has_scalar_key.then_some(self.scalar).into_iter()).chain(self.typed)
+        has_scalar_key
+            .then_some(self.scalar)
+            .into_iter()
+            .chain(self.typed)
     }
 }
 
@@ -75,14 +78,18 @@ impl<'a> RowValue<'a> {
             Scalar::String(string) => TypedValue::parse_string(string),
             _ => None,
         };
-        let typed = (self.typed).get_or_init(|| parse_typed_value().map(Scalar::Typed));
+        let typed = self
+            .typed
+            .get_or_init(|| parse_typed_value().map(Scalar::Typed));
         typed.as_ref().unwrap_or(&self.scalar)
     }
 
     /// Returns `None` if `operand` has another JSON type.
     #[inline]
     pub fn compare_with(&self, operand: &Operand) -> Option<Ordering> {
-        (operand.typed.as_ref())
+        operand
+            .typed
+            .as_ref()
             .and_then(|typed| self.get_key().compare_within_type(typed))
             .or_else(|| self.scalar.compare_within_type(&operand.scalar))
     }

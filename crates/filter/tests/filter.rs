@@ -50,7 +50,7 @@ fn follows_mongodb_semantics() {
         ),
         (r#"{"absent": {"$lte": 0}}"#, false),
         (
-            r#"{"nested": {"$exists": true}, "nested.team": null, "a.b": 1}"#,
+            r#"{"nested": {"$exists": true}, "nested.team": "x]", "a.b": 1}"#,
             true,
         ),
         (r#"{"q\"\u00e9": "line\u000a"}"#, true),

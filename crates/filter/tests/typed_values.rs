@@ -76,7 +76,9 @@ fn is_match(value: &str, operator: &str, operand: &str, version: ClusterVersion)
 #[test]
 fn values_compare_by_what_they_denote() {
     for sequence in SEQUENCES {
-        let values = (sequence.iter().enumerate())
+        let values = sequence
+            .iter()
+            .enumerate()
             .flat_map(|(rank, group)| group.iter().map(move |text| (rank, text)));
         for (value_rank, value) in values.clone() {
             for (operand_rank, operand) in values.clone() {
@@ -210,7 +212,7 @@ proptest! {
     ) {
         let row = format!(r#"{{"bb":{value},"other":1,"a":{array}}}"#);
         let evaluate = |text: &str| Filter::parse_at_version(text, version).unwrap().matches(&row);
-        let true_conditions: Vec<_> = (conditions.into_iter())
+        let true_conditions: Vec<_> = conditions.into_iter()
             .map(|text| if evaluate(&text) { text } else { format!(r#"{{"$not": {text}}}"#) })
             .collect();
         let conjunction = format!(r#"{{"$and": [{}]}}"#, true_conditions.join(","));

@@ -1,25 +1,28 @@
 //! The indexes of one collection.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidegate_core::{IndexKind, Timestamp};
+use tidegate_core::Timestamp;
 use tidegate_store::Collection;
 
-use crate::attribute::ManagedAttributeIndex;
+use crate::IndexSet;
+use crate::attribute::{AttributeReader, ManagedAttributeIndex};
+use crate::checkpoint::{
+    ATTRIBUTE_EXTENSION, TEXT_EXTENSION, VECTOR_EXTENSION, get_path, read_timestamp,
+};
 use crate::context::EngineContext;
 use crate::managed_vector_index::ManagedVectorIndex;
-use crate::pipeline::tracked_index::{BATCH_ROWS, TrackedIndex};
-
-/// A restore normally waits until log replay has reached the saved index. A large partitioned index
-/// is instead restored while the log is read: inserting the rows of one checkpoint interval again
-/// takes less time than that wait. See `journal/restart.md`.
-const MIN_IMMEDIATELY_RESTORED_ROWS: usize = 1_000_000;
+use crate::pipeline::tracked_index::{BATCH_ROWS, DerivedIndex, TrackedIndex};
+use crate::text::ManagedTextIndex;
 
 /// The tail holds at least this many rows, so that a steady load of wide vectors does not fill it.
 const MIN_TAIL_ROWS: usize = 8 * BATCH_ROWS;
 const MAX_TAIL_ROWS: usize = 64 * BATCH_ROWS;
 
 /// An immutable set of indexes. A change of the set publishes a new value.
+///
+/// Searches use the typed fields. Code that treats all indexes alike uses [`Self::list_indexes`].
 #[derive(Clone)]
 pub(crate) struct CollectionIndexes {
     pub name: Arc<str>,
@@ -29,6 +32,13 @@ pub(crate) struct CollectionIndexes {
     pub has_vectors: bool,
     /// A vector index that is being built, and takes over once it has caught up.
     pub replacement: Option<Arc<TrackedIndex<ManagedVectorIndex>>>,
+    /// The same for the attribute index.
+    pub attribute_replacement: Option<Arc<TrackedIndex<ManagedAttributeIndex>>>,
+    last_expiry_timestamp: Arc<AtomicU64>,
+    /// Present if the collection has `text_attributes`.
+    pub text: Option<Arc<TrackedIndex<ManagedTextIndex>>>,
+    /// Whether `text` is [`IndexSet::NEW_TEXT`].
+    is_text_new: bool,
 }
 
 impl CollectionIndexes {
@@ -41,8 +51,12 @@ impl CollectionIndexes {
         existing_row_count: Option<usize>,
         rebuild_timestamp: Option<Timestamp>,
     ) -> Self {
-        let tail_limit = get_tail_limit(context, collection);
-        let attributes = ManagedAttributeIndex::new(context, start_timestamp);
+        let factory = IndexFactory {
+            context,
+            collection,
+            start_timestamp,
+            existing_row_count,
+        };
         let has_vectors = !context.is_sharded();
         let outdated_kind = existing_row_count.filter(|_| has_vectors).and_then(|_| {
             context
@@ -56,26 +70,22 @@ impl CollectionIndexes {
         };
         Self {
             name: Arc::from(&*collection.name),
-            attributes: Arc::new(TrackedIndex::new(
-                attributes,
-                tail_limit,
-                start_timestamp,
-                existing_row_count,
-                None,
-            )),
+            attributes: Arc::new(factory.create_attribute_index()),
             vectors: if has_vectors {
-                create_restorable_index(
-                    context,
-                    &serving_collection,
-                    start_timestamp,
-                    existing_row_count,
-                )
+                IndexFactory {
+                    collection: &serving_collection,
+                    ..factory
+                }
+                .create_vector_index()
             } else {
-                create_unused_index(context, collection)
+                factory.create_unused_index()
             },
+            text: factory.create_text_index(),
+            attribute_replacement: None,
+            last_expiry_timestamp: Arc::new(start_timestamp.0.into()),
+            is_text_new: false,
             has_vectors,
-            replacement: outdated_kind
-                .map(|_| create_replacement(context, collection, start_timestamp)),
+            replacement: outdated_kind.map(|_| factory.create_replacement()),
         }
     }
 
@@ -86,11 +96,12 @@ impl CollectionIndexes {
         collection: &Collection,
         start_timestamp: Timestamp,
     ) -> Self {
+        let factory = IndexFactory::for_existing_rows(context, collection, start_timestamp);
         Self {
             vectors: if self.has_vectors {
-                create_unused_index(context, collection)
+                factory.create_unused_index()
             } else {
-                create_restorable_index(context, collection, start_timestamp, Some(0))
+                factory.create_vector_index()
             },
             has_vectors: !self.has_vectors,
             replacement: None,
@@ -108,19 +119,19 @@ impl CollectionIndexes {
         if !self.has_vectors {
             return self.clone();
         }
+        let factory = IndexFactory::for_existing_rows(context, collection, start_timestamp);
         // A request that is replayed from before the checkpoint need not be carried out again.
         if context
             .find_later_checkpoint(collection.id, start_timestamp)
             .is_some()
         {
-            let vectors = create_restorable_index(context, collection, start_timestamp, Some(0));
             return Self {
-                vectors,
+                vectors: factory.create_vector_index(),
                 ..self.clone()
             };
         }
-        let old = &self.vectors.structure;
-        let may_be_saved = old.get_change_count() > 0 || old.checkpoint_path.exists();
+        let old = &self.vectors;
+        let may_be_saved = old.structure.get_change_count() > 0 || old.image.header_path.exists();
         if may_be_saved
             && let Err(error) = context
                 .pending_rebuilds
@@ -129,96 +140,241 @@ impl CollectionIndexes {
             tracing::warn!(collection = %collection.name, %error, "could not record the rebuild: a restart would cancel it");
         }
         Self {
-            replacement: Some(create_replacement(context, collection, start_timestamp)),
+            replacement: Some(factory.create_replacement()),
             ..self.clone()
         }
     }
 
-    /// Returns whether a replacement exists and covers everything that is available.
-    pub fn is_replacement_ready(&self, available: Timestamp) -> bool {
-        self.replacement
-            .as_ref()
-            .is_some_and(|replacement| replacement.backlog.get_watermark(available) == available)
+    /// Notes that the batch which ends at `timestamp` has expired rows.
+    pub fn record_expiry(&self, timestamp: Timestamp) {
+        self.last_expiry_timestamp
+            .store(timestamp.0, Ordering::Release);
     }
 
-    pub fn promote_replacement(&self) -> Self {
+    /// Returns a timestamp after which no received batch has expired a row.
+    pub fn get_last_expiry_timestamp(&self) -> Timestamp {
+        Timestamp(self.last_expiry_timestamp.load(Ordering::Acquire))
+    }
+
+    /// Adds a replacement of the attribute index that is built from the rows alone.
+    pub fn start_attribute_replacement(
+        &self,
+        context: &Arc<EngineContext>,
+        collection: &Collection,
+        start_timestamp: Timestamp,
+    ) -> Self {
+        let factory = IndexFactory::for_existing_rows(context, collection, start_timestamp);
         Self {
-            vectors: Arc::clone(self.replacement.as_ref().unwrap_or(&self.vectors)),
-            replacement: None,
+            attribute_replacement: Some(Arc::new(factory.create_attribute_index().skip_load())),
             ..self.clone()
         }
     }
 
-    /// Returns the newest timestamp that both serving indexes cover, or zero if there is none: one
-    /// index can still be behind the floor of the other.
-    pub fn get_watermark(&self, available: Timestamp) -> Timestamp {
-        let (attributes, vectors) = (&self.attributes.backlog, &self.vectors.backlog);
-        let watermark = (attributes.get_watermark(available)).min(vectors.get_watermark(available));
-        if watermark >= attributes.get_floor().max(vectors.get_floor()) {
+    /// Drops the text index, and starts to build one for the `text_attributes` of `collection`.
+    pub fn replace_text_index(
+        &self,
+        context: &Arc<EngineContext>,
+        collection: &Collection,
+        start_timestamp: Timestamp,
+    ) -> Self {
+        Self {
+            text: IndexFactory::for_existing_rows(context, collection, start_timestamp)
+                .create_text_index(),
+            is_text_new: true,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the set in which the new indexes that cover `available` serve, if there are any.
+    pub fn promote_new_indexes(&self, available: Timestamp) -> Option<Self> {
+        let is_ready = |member| {
+            self.select_indexes(member)
+                .any(|index| index.backlog.get_watermark(available) == available)
+        };
+        let mut promoted = is_ready(!IndexSet::SERVING).then(|| self.clone())?;
+        if let Some(replacement) = promoted
+            .replacement
+            .take_if(|_| is_ready(IndexSet::NEW_VECTORS))
+        {
+            promoted.vectors = replacement;
+        }
+        if let Some(replacement) =
+            (promoted.attribute_replacement).take_if(|_| is_ready(IndexSet::NEW_ATTRIBUTES))
+        {
+            promoted.attributes = replacement;
+        }
+        promoted.is_text_new &= !is_ready(IndexSet::NEW_TEXT);
+        Some(promoted)
+    }
+
+    /// Returns the reader that selects the candidates of filters at `watermark`.
+    pub fn read_attributes(&self, watermark: Timestamp) -> AttributeReader {
+        AttributeReader::new(&self.attributes, watermark).with_text(self.text.clone(), watermark)
+    }
+
+    /// Returns every index that is maintained, with its name in an [`IndexSet`].
+    #[inline]
+    pub fn list_indexes(&self) -> impl Iterator<Item = (IndexSet, &TrackedIndex)> {
+        let text_member = if self.is_text_new {
+            IndexSet::NEW_TEXT
+        } else {
+            IndexSet::TEXT
+        };
+        let indexes: [(_, Option<&TrackedIndex>); _] = [
+            (
+                IndexSet::VECTORS,
+                self.has_vectors.then_some(&*self.vectors),
+            ),
+            (IndexSet::ATTRIBUTES, Some(&*self.attributes)),
+            (text_member, self.text.as_deref().map(|index| index as _)),
+            (
+                IndexSet::NEW_VECTORS,
+                self.replacement.as_deref().map(|index| index as _),
+            ),
+            (
+                IndexSet::NEW_ATTRIBUTES,
+                self.attribute_replacement
+                    .as_deref()
+                    .map(|index| index as _),
+            ),
+        ];
+        indexes
+            .into_iter()
+            .filter_map(|(member, index)| Some((member, index?)))
+    }
+
+    /// Returns those indexes of `set` that are maintained.
+    #[inline]
+    pub fn select_indexes(&self, set: IndexSet) -> impl Iterator<Item = &TrackedIndex> {
+        self.list_indexes()
+            .filter_map(move |(member, index)| set.contains(member).then_some(index))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &TrackedIndex> {
+        self.select_indexes(IndexSet::all())
+    }
+
+    /// Returns the newest timestamp that all indexes of `set` cover, or zero if there is none: one
+    /// index can still be behind the floor of another.
+    pub fn get_common_watermark(&self, set: IndexSet, available: Timestamp) -> Timestamp {
+        let (mut watermark, mut floor) = (available, Timestamp::ZERO);
+        for index in self.select_indexes(set) {
+            watermark = watermark.min(index.backlog.get_watermark(available));
+            floor = floor.max(index.backlog.get_floor());
+        }
+        if watermark >= floor {
             watermark
         } else {
             Timestamp::ZERO
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &TrackedIndex> {
-        let replacement = self
-            .replacement
-            .as_deref()
-            .map(|index| index as &TrackedIndex);
-        std::iter::once(&*self.attributes as &TrackedIndex)
-            .chain(self.has_vectors.then_some(&*self.vectors as &TrackedIndex))
-            .chain(replacement)
+    /// Returns the common watermark of the serving indexes.
+    pub fn get_watermark(&self, available: Timestamp) -> Timestamp {
+        self.get_common_watermark(IndexSet::SERVING, available)
+    }
+
+    /// Returns the longest backlog among the serving indexes.
+    pub fn get_backlog_row_count(&self) -> usize {
+        self.select_indexes(IndexSet::SERVING)
+            .map(TrackedIndex::get_backlog_row_count)
+            .fold(0, usize::max)
     }
 }
 
-fn create_restorable_index(
-    context: &Arc<EngineContext>,
-    collection: &Collection,
+/// Creates empty indexes that receive the changes after `start_timestamp`.
+#[derive(Clone, Copy)]
+struct IndexFactory<'a> {
+    context: &'a Arc<EngineContext>,
+    collection: &'a Collection,
     start_timestamp: Timestamp,
+    /// `None` if the collection is newer than `start_timestamp`.
     existing_row_count: Option<usize>,
-) -> Arc<TrackedIndex<ManagedVectorIndex>> {
-    let structure = ManagedVectorIndex::new(context, collection, true);
-    let is_restored_at_once = structure.kind == IndexKind::Partitioned
-        && existing_row_count >= Some(MIN_IMMEDIATELY_RESTORED_ROWS);
-    Arc::new(TrackedIndex::new(
-        structure,
-        get_tail_limit(context, collection),
-        start_timestamp,
-        existing_row_count,
-        (context.find_later_checkpoint(collection.id, start_timestamp))
-            .filter(|_| !is_restored_at_once),
-    ))
 }
 
-fn create_replacement(
-    context: &Arc<EngineContext>,
-    collection: &Collection,
-    start_timestamp: Timestamp,
-) -> Arc<TrackedIndex<ManagedVectorIndex>> {
-    let vectors = ManagedVectorIndex::new(context, collection, false);
-    let tail_limit = get_tail_limit(context, collection);
-    Arc::new(TrackedIndex::new(
-        vectors,
-        tail_limit,
-        start_timestamp,
-        Some(0),
-        None,
-    ))
-}
+impl<'a> IndexFactory<'a> {
+    fn for_existing_rows(
+        context: &'a Arc<EngineContext>,
+        collection: &'a Collection,
+        start_timestamp: Timestamp,
+    ) -> Self {
+        Self {
+            context,
+            collection,
+            start_timestamp,
+            existing_row_count: Some(0),
+        }
+    }
 
-fn create_unused_index(
-    context: &Arc<EngineContext>,
-    collection: &Collection,
-) -> Arc<TrackedIndex<ManagedVectorIndex>> {
-    let vectors = ManagedVectorIndex::new(context, collection, false);
-    Arc::new(TrackedIndex::new(
-        vectors,
-        MIN_TAIL_ROWS,
-        Timestamp::ZERO,
-        None,
-        None,
-    ))
+    fn track_index<I: DerivedIndex>(
+        self,
+        structure: I,
+        extension: &str,
+        restore_timestamp: Option<Timestamp>,
+    ) -> TrackedIndex<I> {
+        TrackedIndex::new(
+            structure,
+            get_path(&self.context.directory, self.collection.id, extension),
+            get_tail_limit(self.context, self.collection),
+            self.start_timestamp,
+            self.existing_row_count,
+            restore_timestamp,
+        )
+    }
+
+    /// Returns when an image was saved, if the store has yet to replay the log up to that.
+    fn find_later_image(self, extension: &str) -> Option<Timestamp> {
+        read_timestamp(&get_path(
+            &self.context.directory,
+            self.collection.id,
+            extension,
+        ))
+        .filter(|&saved| saved > self.start_timestamp)
+    }
+
+    fn create_attribute_index(self) -> TrackedIndex<ManagedAttributeIndex> {
+        let structure = ManagedAttributeIndex::new(self.context);
+        self.track_index(
+            structure,
+            ATTRIBUTE_EXTENSION,
+            self.find_later_image(ATTRIBUTE_EXTENSION),
+        )
+    }
+
+    fn create_text_index(self) -> Option<Arc<TrackedIndex<ManagedTextIndex>>> {
+        (!self.collection.text_attributes.is_empty()).then(|| {
+            let structure = ManagedTextIndex::new(self.context, self.collection);
+            Arc::new(self.track_index(
+                structure,
+                TEXT_EXTENSION,
+                self.find_later_image(TEXT_EXTENSION),
+            ))
+        })
+    }
+
+    fn create_vector_index(self) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+        let structure = ManagedVectorIndex::new(self.context, self.collection);
+        let saved = self
+            .context
+            .find_later_checkpoint(self.collection.id, self.start_timestamp);
+        Arc::new(self.track_index(structure, VECTOR_EXTENSION, saved))
+    }
+
+    fn create_replacement(self) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+        let structure = ManagedVectorIndex::new(self.context, self.collection);
+        Arc::new(
+            self.track_index(structure, VECTOR_EXTENSION, None)
+                .skip_load(),
+        )
+    }
+
+    fn create_unused_index(self) -> Arc<TrackedIndex<ManagedVectorIndex>> {
+        Self {
+            existing_row_count: None,
+            ..self
+        }
+        .create_replacement()
+    }
 }
 
 fn get_tail_limit(context: &EngineContext, collection: &Collection) -> usize {

@@ -24,7 +24,7 @@ pub struct EngineOptions {
     /// a quarter of the live rows, wait for it. Then it skips ahead and is not ready meanwhile.
     pub min_retained_rows: usize,
     /// A search scans a collection exactly if its vectors are no larger than this, or than 128
-    /// times this before its effort is calibrated.
+    /// times this before it is calibrated.
     pub exact_scan_bytes: usize,
     /// Calibration aims this far above the promised recall, for a caller that misses hits itself.
     pub extra_recall: f64,
@@ -60,12 +60,14 @@ pub(crate) struct EngineContext {
     pub pending_rebuilds: PendingRebuilds,
     /// Rows inserted into vector indexes since the start.
     pub inserted_row_count: AtomicU64,
-    /// The collections whose attribute index may need compaction.
+    /// The collections whose attribute index or text index may need compaction.
     pub due_compactions: Mutex<FxHashSet<CollectionId>>,
     pub indexer_signal: Signal,
     pub compactor_signal: Signal,
     pub calibrator_signal: Signal,
     pub checkpointer_signal: Signal,
+    /// Whether searches are kept away until the engine is warm.
+    pub is_warming_up: AtomicBool,
     is_sharded: AtomicBool,
     indexing_delay_micros: AtomicU64,
     is_paused: AtomicBool,
@@ -89,6 +91,7 @@ impl EngineContext {
             compactor_signal: Signal::default(),
             calibrator_signal: Signal::default(),
             checkpointer_signal: Signal::default(),
+            is_warming_up: AtomicBool::new(false),
             is_sharded: AtomicBool::new(false),
             indexing_delay_micros: AtomicU64::new(0),
             is_paused: AtomicBool::new(false),
@@ -118,7 +121,8 @@ impl EngineContext {
         applied_timestamp: Timestamp,
         rebuild_timestamp: Timestamp,
     ) {
-        let Some(saved) = (self.find_later_checkpoint(collection, applied_timestamp))
+        let Some(saved) = self
+            .find_later_checkpoint(collection, applied_timestamp)
             .filter(|&saved| saved < rebuild_timestamp)
         else {
             return;
@@ -127,6 +131,11 @@ impl EngineContext {
         if let Err(error) = self.pending_rebuilds.record_request(collection, saved) {
             tracing::warn!(%collection, %error, "could not record the rebuild: a restart would cancel it");
         }
+    }
+
+    pub fn request_compaction(&self, collection: CollectionId) {
+        self.due_compactions.lock().insert(collection);
+        self.compactor_signal.wake();
     }
 
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {

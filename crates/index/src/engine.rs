@@ -3,14 +3,14 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use rayon::ThreadPoolBuilder;
-use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{CollectionId, Timestamp, Watermark};
+use tidegate_scheduler::WorkClass;
 use tidegate_store::Store;
 use tokio::sync::watch;
 
@@ -41,15 +41,11 @@ impl IndexEngine {
     pub fn start(store: Arc<Store>, directory: &Path, options: EngineOptions) -> io::Result<Self> {
         let saved_timestamps = match tidegate_store::file::create_directory(directory) {
             // Saved indexes only shorten the next start.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => Default::default(),
+            Err(error) if tidegate_store::file::is_out_of_space(&error) => Default::default(),
             created => created.and_then(|()| read_timestamps(directory))?,
         };
-        let thread_pool = ThreadPoolBuilder::new()
-            .num_threads(options.thread_count)
-            .thread_name(|index| format!("index-pool-{index}"))
-            .start_handler(|_| ThreadPriority::Deferrable.apply_to_current_thread())
-            .build()
-            .map_err(io::Error::other)?;
+        let thread_pool =
+            WorkClass::Ingest.build_thread_pool("index-pool", options.thread_count)?;
         let context = Arc::new(EngineContext::new(
             options,
             directory.to_owned(),
@@ -65,28 +61,25 @@ impl IndexEngine {
             }),
             threads: Mutex::default(),
         };
-        engine.spawn_thread("indexer", move |state| run_indexer(state, &thread_pool))?;
-        engine.spawn_thread("index-compact", run_compactor)?;
-        engine.spawn_thread("index-calibrate", |state| {
-            ThreadPriority::Deferrable.apply_to_current_thread();
-            run_calibrator(state);
+        engine.spawn_thread(WorkClass::Replication, "indexer", move |state| {
+            run_indexer(state, &thread_pool)
         })?;
-        engine.spawn_thread("index-save", |state| {
-            ThreadPriority::Deferrable.apply_to_current_thread();
-            run_checkpointer(state);
-        })?;
+        // No write waits for a merge, and a large one would take most of a single core from searches.
+        engine.spawn_thread(WorkClass::Interactive, "index-compact", run_compactor)?;
+        // It limits its own CPU time, and lowers that of searches, so they must not starve it.
+        engine.spawn_thread(WorkClass::Interactive, "index-calibrate", run_calibrator)?;
+        engine.spawn_thread(WorkClass::Maintenance, "index-save", run_checkpointer)?;
         Ok(engine)
     }
 
     fn spawn_thread(
         &self,
+        class: WorkClass,
         name: &str,
         run: impl FnOnce(&EngineState) + Send + 'static,
     ) -> io::Result<()> {
         let state = Arc::clone(&self.state);
-        let thread = std::thread::Builder::new()
-            .name(name.to_owned())
-            .spawn(move || run(&state))?;
+        let thread = class.spawn_thread(name, move || run(&state))?;
         self.threads.lock().push(thread);
         Ok(())
     }
@@ -135,7 +128,9 @@ impl IndexEngine {
     /// Declares a `rebuild` request at `timestamp`, before the store applies it at an earlier one.
     pub fn declare_rebuild(&self, collection: CollectionId, timestamp: Timestamp) {
         let applied_timestamp = self.state.store.get_applied_timestamp();
-        (self.state.context).invalidate_checkpoint(collection, applied_timestamp, timestamp);
+        self.state
+            .context
+            .invalidate_checkpoint(collection, applied_timestamp, timestamp);
     }
 
     /// Returns a receiver that is notified after any watermark moves.
@@ -161,15 +156,30 @@ impl IndexEngine {
     /// Returns the memory of the attribute indexes of all collections.
     pub fn sum_attribute_index_bytes(&self) -> usize {
         let collections = self.state.pipeline.load().feed.collections.load_full();
-        (collections.values())
+        collections
+            .values()
             .map(|collection| collection.attributes.structure.index.get_memory_bytes())
             .sum()
     }
 
     /// Returns false while searches of a large collection cost several times the usual, because its
-    /// effort has not been calibrated at about its present size.
+    /// stopping rule has not been fitted at about its present size.
     pub fn is_calibrated(&self) -> bool {
         crate::calibration::readiness::is_calibrated(&self.state)
+    }
+
+    /// Returns whether searches have their lasting cost: the engine [is calibrated](Self::is_calibrated),
+    /// and the largest collections have finished their training and have a precise stopping rule.
+    pub fn is_warm(&self) -> bool {
+        crate::calibration::readiness::is_warm(&self.state)
+    }
+
+    /// Declares whether searches wait for [`is_warm`](Self::is_warm). If so, calibration takes a whole core.
+    pub fn set_warming_up(&self, is_warming_up: bool) {
+        let context = &self.state.context;
+        context
+            .is_warming_up
+            .store(is_warming_up, Ordering::Relaxed);
     }
 
     /// Stops or resumes insertion. During a long log replay, most inserted rows would be
@@ -183,7 +193,7 @@ impl IndexEngine {
         self.state.context.set_indexing_delay(delay);
     }
 
-    /// Replaces every index file that may describe a row which the indexes have removed. It blocks.
+    /// Replaces every index file that may describe an expired row. It blocks.
     ///
     /// # Errors
     ///

@@ -1,7 +1,7 @@
 //! Indexes derived from the row store, each with its own watermark.
 //!
-//! Every collection has a vector index and an attribute index. [`IndexEngine`] builds them from the
-//! store's change stream and opens a [`ReadView`] for each read.
+//! Every collection has a vector index and an attribute index, and may have a text index.
+//! [`IndexEngine`] builds them from the store's change stream and opens a [`ReadView`] for each read.
 //!
 //! # Guarantees
 //!
@@ -9,7 +9,7 @@
 //!   candidates; visibility, filters and scores are decided from the rows.
 //! - A watermark means searchable: each row through it is in an index's main structure or in its
 //!   tail, which is scanned exactly. When the tail is full, the watermark stops.
-//! - A search returns min(k, matching rows) hits, and its effort is calibrated so that the mean recall
+//! - A search returns min(k, matching rows) hits, and continues until few misses are predicted, so the mean recall
 //!   is at least 0.95 for `k` up to 100, with or without a filter.
 //! - Indexing never blocks the store, and an index that falls far behind skips superseded versions
 //!   instead of retaining them.
@@ -20,29 +20,39 @@ mod calibration;
 mod catch_up;
 mod checkpoint;
 mod collection;
+pub mod collector;
 #[cfg(test)]
 mod conformance;
 mod context;
 mod engine;
 mod engine_state;
-pub mod graph;
+pub mod grouping;
+pub mod image;
+mod index_set;
+mod legacy;
 mod managed_vector_index;
 mod partial;
 pub mod partition;
 mod pipeline;
 mod read;
+mod search_cost;
 mod signal;
 pub mod slot_filter;
 pub mod slot_set;
 mod status;
-mod stopping;
+pub mod stopping;
+mod subset_index;
+mod text;
 pub mod vector_index;
 
 pub use catch_up::CatchUpProgress;
 pub use context::EngineOptions;
 pub use engine::IndexEngine;
+pub use index_set::IndexSet;
 pub use pipeline::history::SHARDED_HISTORY_DURATION;
 pub use read::{
-    CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery, ViewRefusal,
+    CollectionInfo, Hit, Lag, ReadTarget, ReadView, ScanCursor, ScanPage, SearchQuery, TextQuery,
+    ViewRefusal,
 };
+pub use search_cost::SearchCost;
 pub use status::{EngineStatus, IndexStatus};

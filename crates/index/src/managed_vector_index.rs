@@ -1,26 +1,25 @@
 //! Connects a [`VectorIndex`] to the pipeline, the calibrator and the checkpointer.
 
+use std::borrow::Cow;
 use std::io;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use rayon::ThreadPool;
-use tidegate_core::{CollectionSettings, IndexKind, Timestamp};
+use tidegate_core::{CollectionSettings, IndexKind};
 use tidegate_filter::Filter;
-use tidegate_store::{Collection, TableView};
+use tidegate_scheduler::WorkClass;
+use tidegate_store::{Collection, Slot, TableView};
 
 use crate::attribute::ManagedAttributeIndex;
 use crate::calibration::{CodeScanCalibration, IndexCalibration};
-use crate::checkpoint::{self, CheckpointSchedule};
+use crate::checkpoint::parts::{ImageReader, ImageWriter};
 use crate::context::EngineContext;
-use crate::graph::GraphIndex;
+use crate::image::Part;
+use crate::legacy;
 use crate::partial::PartialIndexes;
 use crate::partition::PartitionIndex;
 use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
-use crate::pipeline::training_schedule::TrainingSchedule;
 use crate::slot_set::SlotSet;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
 
@@ -29,10 +28,13 @@ const MIN_BATCH_ROWS: usize = 48;
 
 /// Returns an empty index.
 pub(crate) fn create_index(kind: IndexKind, settings: CollectionSettings) -> Box<dyn VectorIndex> {
-    let CollectionSettings { dimension, metric } = settings;
+    let CollectionSettings {
+        dimension, metric, ..
+    } = settings;
     match kind {
-        IndexKind::Graph => Box::new(GraphIndex::new(dimension, metric)),
-        IndexKind::Partitioned => Box::new(PartitionIndex::new(dimension, metric)),
+        IndexKind::Graph | IndexKind::Partitioned => {
+            Box::new(PartitionIndex::new(dimension, metric))
+        }
     }
 }
 
@@ -41,33 +43,27 @@ pub(crate) struct ManagedVectorIndex {
     settings: CollectionSettings,
     /// Set by a successful restore, or else on first use.
     index: OnceLock<Box<dyn VectorIndex>>,
-    pub checkpoint_path: PathBuf,
-    may_restore: bool,
     context: Arc<EngineContext>,
     /// Rows inserted and removed since the index was created or restored.
     change_count: AtomicU64,
     pub calibration: IndexCalibration,
     pub code_scans: CodeScanCalibration,
     pub partial_indexes: PartialIndexes,
-    pub checkpoint_schedule: Mutex<CheckpointSchedule>,
-    training_schedule: Mutex<TrainingSchedule>,
+    is_training: AtomicBool,
 }
 
 impl ManagedVectorIndex {
-    pub fn new(context: &Arc<EngineContext>, collection: &Collection, may_restore: bool) -> Self {
+    pub fn new(context: &Arc<EngineContext>, collection: &Collection) -> Self {
         Self {
             kind: collection.index_kind.unwrap_or_default(),
             settings: collection.settings,
             index: OnceLock::new(),
-            checkpoint_path: checkpoint::get_path(&context.directory, collection.id),
-            may_restore,
             context: Arc::clone(context),
             change_count: AtomicU64::new(0),
             calibration: IndexCalibration::default(),
             code_scans: CodeScanCalibration::default(),
             partial_indexes: PartialIndexes::default(),
-            checkpoint_schedule: Mutex::default(),
-            training_schedule: Mutex::default(),
+            is_training: AtomicBool::new(false),
         }
     }
 
@@ -88,7 +84,7 @@ impl ManagedVectorIndex {
     }
 
     /// Returns the size up to which a scan of codes is as fast as a search of a partial index.
-    pub fn get_max_cheap_code_bytes(&self) -> usize {
+    pub fn get_max_interactive_code_bytes(&self) -> usize {
         4 * self.context.options.exact_scan_bytes
     }
 
@@ -108,34 +104,42 @@ impl DerivedIndex for ManagedVectorIndex {
         self.kind.as_str()
     }
 
-    fn restore(
-        &self,
-        table: TableView<'_>,
-        start_timestamp: Timestamp,
-        thread_pool: &ThreadPool,
-    ) -> SlotSet {
-        if !self.may_restore {
-            return SlotSet::default();
+    fn load(&self, image: &ImageReader<'_>, thread_pool: &ThreadPool) -> io::Result<SlotSet> {
+        let (header, index) = (image.header, create_index(self.kind, self.settings));
+        let context = UpdateContext {
+            vectors: &image.table,
+            thread_pool: Some(thread_pool),
+        };
+        let slots = match header.legacy_slot_count {
+            Some(slot_count) => legacy::load_index(&*index, image, slot_count, thread_pool)?,
+            None => index.load(&header.index_state, image, context)?,
+        };
+        assert!(
+            self.index.set(index).is_ok(),
+            "the index was used before its load"
+        );
+        if let Some(model) = &header.stopping_model {
+            self.calibration.restore_model(model.clone());
         }
-        match checkpoint::load(self, table, start_timestamp, thread_pool) {
-            Ok((index, slots)) => {
-                assert!(
-                    self.index.set(index).is_ok(),
-                    "the index was used before its restore"
-                );
-                slots
-            }
-            Err(error) => {
-                if error.kind() != io::ErrorKind::NotFound {
-                    let collection = &table.get_collection().name;
-                    tracing::warn!(%collection, %error, "rebuilding the index: its checkpoint is unusable");
-                }
-                SlotSet::default()
-            }
-        }
+        Ok(slots)
     }
 
-    fn insert(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
+    fn save(&self, image: &mut ImageWriter<'_>) -> io::Result<()> {
+        image.header.kind = self.kind;
+        image.header.stopping_model = self.calibration.get_model().as_deref().cloned();
+        image.header.index_state = self.get_index().save(image)?;
+        Ok(())
+    }
+
+    fn erase_rows(&self, part: Part) -> Option<Part> {
+        PartitionIndex::erase_rows(part)
+    }
+
+    fn get_revision(&self) -> usize {
+        self.calibration.get_revision()
+    }
+
+    fn insert(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
         self.get_index().insert(
             slots,
             UpdateContext {
@@ -159,7 +163,7 @@ impl DerivedIndex for ManagedVectorIndex {
         MIN_BATCH_ROWS
     }
 
-    fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
+    fn remove(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
         self.partial_indexes.remove(slots, table);
         self.get_index().remove(
             slots,
@@ -178,14 +182,15 @@ impl DerivedIndex for ManagedVectorIndex {
             thread_pool: None,
         };
         let is_more_due = self.get_index().maintain(context);
-        let train = || self.get_index().train(context);
-        let is_more_due =
-            self.training_schedule.lock().run_step(Instant::now, train) || is_more_due;
+        let outcome = WorkClass::Maintenance.try_run(|| self.get_index().train(context));
+        self.is_training
+            .store(outcome != Ok(false), Ordering::Relaxed);
+        let is_more_due = is_more_due || outcome == Ok(true);
         self.partial_indexes.maintain(table, indexed_slots) || is_more_due
     }
 
     fn is_training(&self) -> bool {
-        self.training_schedule.lock().is_training()
+        self.is_training.load(Ordering::Relaxed)
     }
 
     fn is_maintenance_requested(&self) -> bool {
@@ -200,18 +205,18 @@ impl DerivedIndex for ManagedVectorIndex {
 
 impl VectorSource for TableView<'_> {
     #[inline]
-    fn get_vector(&self, slot: u32) -> &[f32] {
-        TableView::get_vector(*self, slot)
-            .unwrap_or_else(|| panic!("slot {slot} was released while an index held it"))
+    fn read_vector(&self, slot: Slot) -> Cow<'_, [f32]> {
+        expect_retained(slot, TableView::read_vector(*self, slot))
     }
 
-    #[inline]
-    fn prefetch_vector(&self, slot: u32) {
-        self.prefetch_vector_lines(slot);
+    fn read_vectors(&self, slots: &[Slot], visit: &mut dyn FnMut(&[f32])) {
+        for (vector, &slot) in TableView::read_vectors(*self, slots).zip(slots) {
+            visit(&expect_retained(slot, vector));
+        }
     }
+}
 
-    #[inline]
-    fn prefetch_vector_pages(&self, slots: &[u32]) {
-        TableView::prefetch_vector_pages(*self, slots);
-    }
+#[inline]
+fn expect_retained(slot: Slot, vector: Option<Cow<'_, [f32]>>) -> Cow<'_, [f32]> {
+    vector.unwrap_or_else(|| panic!("{slot:?} was released while an index held it"))
 }

@@ -1,68 +1,81 @@
-//! A dense bitmap of slots.
+//! A dense bitmap of slots or other 32-bit numbers.
 
+use std::marker::PhantomData;
 use std::ops::Range;
 
-/// A set of slots with one bit per slot. It grows on insertion.
-#[derive(Clone, Debug, Default)]
-pub struct SlotSet {
+use serde::{Deserialize, Serialize};
+use tidegate_store::Slot;
+
+/// A set of slots.
+pub type SlotSet = BitSet<Slot>;
+
+/// A set with one bit for each possible member. It grows on insertion.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BitSet<T> {
     words: Vec<u64>,
+    member_type: PhantomData<T>,
 }
 
-impl SlotSet {
-    /// Creates an empty set that need not grow for slots below `slot_count`.
-    pub fn with_capacity(slot_count: usize) -> Self {
+impl<T: Copy + From<u32> + Into<u32>> BitSet<T> {
+    /// Creates an empty set that need not grow for members below `capacity`.
+    pub fn with_capacity(capacity: usize) -> Self {
         Self {
-            words: vec![0; slot_count.div_ceil(64)],
+            words: vec![0; capacity.div_ceil(64)],
+            member_type: PhantomData,
         }
     }
 
-    /// Returns whether `slot` is in the set.
+    /// Returns whether `member` is in the set.
     #[inline]
-    pub fn contains(&self, slot: u32) -> bool {
+    pub fn contains(&self, member: T) -> bool {
+        let member: u32 = member.into();
         self.words
-            .get(slot as usize / 64)
-            .is_some_and(|word| word >> (slot % 64) & 1 != 0)
+            .get(member as usize / 64)
+            .is_some_and(|word| word >> (member % 64) & 1 != 0)
     }
 
-    /// Adds `slot` and returns whether it was absent.
+    /// Adds `member` and returns whether it was absent.
     #[inline]
-    pub fn insert(&mut self, slot: u32) -> bool {
-        let word_index = slot as usize / 64;
+    pub fn insert(&mut self, member: T) -> bool {
+        let member: u32 = member.into();
+        let word_index = member as usize / 64;
         if word_index >= self.words.len() {
             self.words.resize(word_index + 1, 0);
         }
         let word = &mut self.words[word_index];
-        let was_absent = *word >> (slot % 64) & 1 == 0;
-        *word |= 1 << (slot % 64);
+        let was_absent = *word >> (member % 64) & 1 == 0;
+        *word |= 1 << (member % 64);
         was_absent
     }
 
-    /// Adds `slots`, growing at most once.
-    pub fn insert_all(&mut self, slots: &[u32]) {
-        let word_count = slots.iter().fold(0, |max, &slot| slot.max(max)) as usize / 64 + 1;
+    /// Adds `members`, growing at most once.
+    pub fn insert_all(&mut self, members: &[T]) {
+        let members = members.iter().map(|&member| -> u32 { member.into() });
+        let word_count = members.clone().fold(0, u32::max) as usize / 64 + 1;
         self.words.resize(word_count.max(self.words.len()), 0);
         let words = &mut self.words[..];
-        for &slot in slots {
-            words[slot as usize / 64] |= 1 << (slot % 64);
+        for member in members {
+            words[member as usize / 64] |= 1 << (member % 64);
         }
     }
 
-    /// Removes `slot` and returns whether it was present.
+    /// Removes `member` and returns whether it was present.
     #[inline]
-    pub fn remove(&mut self, slot: u32) -> bool {
-        let was_present = self.contains(slot);
+    pub fn remove(&mut self, member: T) -> bool {
+        let was_present = self.contains(member);
         if was_present {
-            self.words[slot as usize / 64] &= !(1 << (slot % 64));
+            let member: u32 = member.into();
+            self.words[member as usize / 64] &= !(1 << (member % 64));
         }
         was_present
     }
 
-    /// Removes every slot and keeps the allocation.
+    /// Removes every member and keeps the allocation.
     pub fn clear(&mut self) {
         self.words.fill(0);
     }
 
-    /// Removes the slots that are not in `other`.
+    /// Removes the members that are not in `other`.
     pub fn intersect_with(&mut self, other: &Self) {
         self.words.truncate(other.words.len());
         for (word, other_word) in self.words.iter_mut().zip(&other.words) {
@@ -70,7 +83,28 @@ impl SlotSet {
         }
     }
 
-    /// Adds the slots of `other`.
+    /// Removes the members of `other`.
+    pub fn subtract(&mut self, other: &Self) {
+        for (word, other_word) in self.words.iter_mut().zip(&other.words) {
+            *word &= !other_word;
+        }
+    }
+
+    /// Returns a function that gives the number of members below a member, in constant time.
+    pub fn build_rank_finder(&self) -> impl Fn(T) -> Option<u32> {
+        let mut total = 0;
+        let ends = Vec::from_iter(self.words.iter().map(|word| {
+            total += word.count_ones();
+            total
+        }));
+        move |member| {
+            let (index, bit) = (member.into() as usize / 64, member.into() % 64);
+            let higher_bits = self.words.get(index)? >> bit;
+            (higher_bits & 1 != 0).then(|| ends[index] - higher_bits.count_ones())
+        }
+    }
+
+    /// Adds the members of `other`.
     pub fn unite_with(&mut self, other: &Self) {
         self.words
             .resize(self.words.len().max(other.words.len()), 0);
@@ -79,7 +113,7 @@ impl SlotSet {
         }
     }
 
-    /// Counts the slots in the set, in time proportional to the largest slot ever inserted.
+    /// Counts the members in the set, in time proportional to the largest member ever inserted.
     pub fn count_slots(&self) -> usize {
         self.words
             .iter()
@@ -87,19 +121,27 @@ impl SlotSet {
             .sum()
     }
 
-    /// Iterates over the slots in ascending order.
-    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
-        self.iter_words(0..self.words.len())
+    /// Returns one past the highest member, or zero for the empty set.
+    pub fn find_end(&self) -> usize {
+        let last_index = self.words.iter().rposition(|&word| word != 0);
+        last_index.map_or(0, |index| {
+            64 * (index + 1) - self.words[index].leading_zeros() as usize
+        })
     }
 
-    /// Returns the slots within `range` in ascending order.
-    pub fn list_range(&self, range: Range<u32>) -> Vec<u32> {
+    /// Iterates over the members in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = T> + '_ {
+        self.iter_words(0..self.words.len()).map(T::from)
+    }
+
+    /// Returns the members within `range` in ascending order.
+    pub fn list_range(&self, range: Range<u32>) -> Vec<T> {
         let end = self.words.len().min((range.end as usize).div_ceil(64));
-        let mut slots = Vec::new();
-        (self.iter_words(end.min(range.start as usize / 64)..end))
-            .filter(|slot| range.contains(slot))
-            .for_each(|slot| slots.push(slot));
-        slots
+        let mut members = Vec::new();
+        self.iter_words(end.min(range.start as usize / 64)..end)
+            .filter(|member| range.contains(member))
+            .for_each(|member| members.push(T::from(member)));
+        members
     }
 
     fn iter_words(&self, indexes: Range<usize>) -> impl Iterator<Item = u32> + '_ {
@@ -114,18 +156,18 @@ impl SlotSet {
     }
 }
 
-impl Extend<u32> for SlotSet {
-    fn extend<I: IntoIterator<Item = u32>>(&mut self, slots: I) {
-        for slot in slots {
-            self.insert(slot);
+impl<T: Copy + From<u32> + Into<u32>> Extend<T> for BitSet<T> {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, members: I) {
+        for member in members {
+            self.insert(member);
         }
     }
 }
 
-impl FromIterator<u32> for SlotSet {
-    fn from_iter<I: IntoIterator<Item = u32>>(slots: I) -> Self {
-        let mut set = Self::default();
-        set.extend(slots);
+impl<T: Copy + From<u32> + Into<u32>> FromIterator<T> for BitSet<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(members: I) -> Self {
+        let mut set = Self::with_capacity(0);
+        set.extend(members);
         set
     }
 }
@@ -136,7 +178,7 @@ mod tests {
 
     #[test]
     fn inserts_removes_and_iterates_across_word_boundaries() {
-        let mut set: SlotSet = [200, 0, 63, 64].into_iter().collect();
+        let mut set: BitSet<u32> = [200, 0, 63, 64].into_iter().collect();
         assert!(!set.insert(63));
         assert!(set.remove(0));
         assert!(!set.remove(1_000));

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering;
 
 use tidegate_core::Watermark;
 
-use crate::calibration::SearchClass;
+use crate::IndexSet;
+use crate::calibration::queries::SearchKind;
 use crate::catch_up::CatchUpProgress;
 use crate::engine_state::EngineState;
 use crate::pipeline::tracked_index::TrackedIndex;
@@ -40,14 +41,14 @@ pub struct IndexStatus {
     pub memory_bytes: u64,
     /// How many frequently used filters have a partial index that serves searches.
     pub partial_index_count: usize,
-    /// The lowest mean recall that calibration measured for a class of searches, at the effort that
-    /// it chose or at those that recent searches had. The classes are top-10, a larger `k`, and filtered.
+    /// The lowest mean recall that calibration measured for a kind of search, on its samples or on
+    /// recent searches. The kinds differ in `k` and in whether they are filtered.
     pub sampled_recall: Option<f32>,
     /// The recall of unfiltered searches with `k` above 10.
     pub sampled_large_k_recall: Option<f32>,
     /// The recall of filtered searches: the lowest of the index, its partial indexes and the scans of codes.
     pub sampled_filtered_recall: Option<f32>,
-    /// The effort for 10 hits, where 1 suits typical embeddings. Infinity means exact searches.
+    /// The cost of a search for 10 hits, where 1 is that among typical embeddings. Infinity means exact searches.
     pub search_effort: Option<f32>,
 }
 
@@ -70,40 +71,38 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
             search_effort: None,
         };
         let calibration = &collection.vectors.structure.calibration;
-        let [top_10, large_k, filtered] = calibration.get_recalls();
         let partial_indexes = collection.vectors.structure.partial_indexes.list_indexes();
-        let sampled_filtered_recall = (partial_indexes.iter())
-            .flat_map(|index| index.calibration.get_recalls())
+        let sampled_filtered_recall = partial_indexes
+            .iter()
+            .flat_map(|index| SearchKind::ALL.map(|kind| index.calibration.get_recall(kind)))
             .flatten()
-            .chain(filtered)
+            .chain(calibration.get_recall(SearchKind::Filtered))
             .chain(collection.vectors.structure.code_scans.get_recall())
             .reduce(f32::min);
         let vectors = IndexStatus {
-            partial_index_count: (partial_indexes.iter())
+            partial_index_count: partial_indexes
+                .iter()
                 .filter(|index| index.is_serving())
                 .count(),
-            sampled_recall: (top_10.into_iter().chain(large_k))
+            sampled_recall: SearchKind::ALL
+                .into_iter()
+                .filter_map(|kind| calibration.get_recall(kind))
                 .chain(sampled_filtered_recall)
                 .reduce(f32::min),
-            sampled_large_k_recall: large_k,
+            sampled_large_k_recall: calibration.get_recall(SearchKind::LargeK),
             sampled_filtered_recall,
-            search_effort: top_10.map(|_| {
-                calibration
-                    .get_class(SearchClass::Top10)
-                    .get_result()
-                    .effort
-            }),
+            search_effort: calibration.get_model().map(|model| model.estimate_effort()),
             ..describe(&*collection.vectors, "")
         };
-        let attributes = describe(&*collection.attributes, "");
-        backlog_rows += vectors.backlog_rows.max(attributes.backlog_rows);
-        indexes.extend(collection.has_vectors.then_some(vectors));
-        indexes.push(attributes);
+        backlog_rows += collection.get_backlog_row_count() as u64;
         indexes.extend(
             collection
-                .replacement
-                .as_deref()
-                .map(|index| describe(index, "-rebuild")),
+                .list_indexes()
+                .map(|(member, index)| match member {
+                    IndexSet::VECTORS => vectors.clone(),
+                    IndexSet::NEW_VECTORS | IndexSet::NEW_ATTRIBUTES => describe(index, "-rebuild"),
+                    _ => describe(index, ""),
+                }),
         );
     }
     indexes.sort_by(|left, right| left.collection.cmp(&right.collection));

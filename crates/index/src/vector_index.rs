@@ -2,7 +2,7 @@
 //!
 //! An index maps a query to candidate slots. It knows nothing of ids, timestamps or attributes:
 //! the engine tests visibility, applies filters, scores in float32, scans the tail, guarantees the
-//! hit count and calibrates the search effort.
+//! hit count and decides when a search ends.
 //!
 //! # Distances
 //!
@@ -16,54 +16,30 @@
 //! Every other method runs concurrently with those,
 //! on any number of threads, and must not wait for a lock that they hold for long.
 
+use std::borrow::Cow;
 use std::io;
 
 use rayon::ThreadPool;
+use tidegate_store::Slot;
 
+use crate::image::{ImageSink, ImageSource};
 use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
+use crate::stopping::StoppingRule;
 
 /// The float32 vectors of one collection, by slot.
 pub trait VectorSource: Sync {
     /// Returns the vector as it was written, so not normalized under `cosine`.
     ///
     /// `slot` must be in the index or in the batch being inserted.
-    fn get_vector(&self, slot: u32) -> &[f32];
+    fn read_vector(&self, slot: Slot) -> Cow<'_, [f32]>;
 
-    /// Hints that the vector in `slot` is about to be read.
-    fn prefetch_vector(&self, _slot: u32) {}
-
-    /// Hints at the same earlier, by touching one line of each page of some vectors. Only this
-    /// starts reading a vector that is in a file.
-    fn prefetch_vector_pages(&self, _slots: &[u32]) {}
-}
-
-/// Returns `slots`, and prefetches the vectors of `dimension` values in those that follow.
-#[inline]
-pub fn prefetch_ahead<'a>(
-    source: &'a (impl VectorSource + ?Sized),
-    dimension: usize,
-    slots: &'a [u32],
-) -> impl Iterator<Item = u32> + 'a {
-    /// Each row misses the TLB, so this many must overlap their page walks.
-    const BATCH_LENGTH: usize = 32;
-    /// More values than this ahead of the arithmetic would only keep it waiting.
-    const MAX_PREFETCHED_VALUES: usize = 2_048;
-    let distance = (MAX_PREFETCHED_VALUES / dimension).clamp(2, BATCH_LENGTH);
-    let prefetch = move |index: usize| {
-        let upcoming = slots.get(index..).unwrap_or_default();
-        if distance < BATCH_LENGTH && index.is_multiple_of(BATCH_LENGTH) {
-            source.prefetch_vector_pages(&upcoming[..upcoming.len().min(BATCH_LENGTH)]);
+    /// Passes the vectors of `slots` to `visit` in their order. Their loads overlap.
+    fn read_vectors(&self, slots: &[Slot], visit: &mut dyn FnMut(&[f32])) {
+        for &slot in slots {
+            visit(&self.read_vector(slot));
         }
-        upcoming
-            .first()
-            .inspect(|&&slot| source.prefetch_vector(slot));
-    };
-    (0..distance.min(slots.len())).for_each(prefetch);
-    slots.iter().enumerate().map(move |(index, &slot)| {
-        prefetch(index + distance);
-        slot
-    })
+    }
 }
 
 /// What an index may use while it is being modified or loaded.
@@ -76,6 +52,16 @@ pub struct UpdateContext<'a> {
     pub thread_pool: Option<&'a ThreadPool>,
 }
 
+impl<'a> UpdateContext<'a> {
+    /// Creates a context without a thread pool.
+    pub fn new(vectors: &'a dyn VectorSource) -> Self {
+        Self {
+            vectors,
+            thread_pool: None,
+        }
+    }
+}
+
 /// One approximate search.
 #[derive(Clone, Copy)]
 pub struct IndexQuery<'a> {
@@ -83,10 +69,6 @@ pub struct IndexQuery<'a> {
     pub vector: &'a [f32],
     /// The number of hits that the caller needs, from 1 to 1,001.
     pub k: usize,
-    /// Scales the work, from 1/8 to 64. At 1.0 an index should reach a recall near 0.96 on typical
-    /// embeddings for any `k`, row count and `match_fraction`. Work should grow about linearly
-    /// with it, and recall should tend to 1 on any data.
-    pub effort: f32,
     /// When present, slots that fail it should not be submitted.
     pub allowed_slots: Option<&'a dyn SlotFilter>,
     /// The estimated share of rows that pass the filter, or 1.0 without a filter. When it is below
@@ -101,7 +83,7 @@ pub trait Reranker {
     /// Slots that are invisible to the reader, fail the filter or are already among the best `k`
     /// are ignored, so any slot that was ever inserted may be submitted, also twice. A slot costs
     /// a few cache misses, which overlap best in batches of 8 or more.
-    fn rerank(&mut self, slots: &[u32]);
+    fn rerank(&mut self, slots: &[Slot]);
 
     /// Returns the exact distance of the `k`-th best hit, or infinity while there are fewer.
     ///
@@ -120,33 +102,32 @@ pub trait Reranker {
         true
     }
 
+    /// Returns whether scoring a row is likely to need a disk read.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
+    /// Returns the query as a row would store it, if that can differ. It has unit length under `cosine`.
+    fn get_rounded_query(&self) -> Option<&[f32]> {
+        None
+    }
+
     /// Returns whether `slot`, which has been submitted, is among the best `k`.
-    fn is_hit(&self, slot: u32) -> bool {
-        (self.compute_distance(slot)).is_some_and(|distance| distance <= self.get_distance_bound())
+    fn is_hit(&self, slot: Slot) -> bool {
+        self.compute_distance(slot)
+            .is_some_and(|distance| distance <= self.get_distance_bound())
     }
 
     /// Returns the vector of the worst hit so far, or `None` if it is unknown.
-    fn get_last_hit_vector(&self) -> Option<&[f32]> {
+    fn get_last_hit_vector(&self) -> Option<Cow<'_, [f32]>> {
         None
     }
 
-    /// Returns the precise distance of the tenth hit, which does not depend on `k`.
-    fn find_tenth_distance(&self) -> f64 {
-        self.get_precise_distance_bound()
-    }
-
-    /// Reports how many times farther than the tenth hit the surrounding rows are. The lower that is,
-    /// the less the hits stand out, and the likelier the search has missed some.
-    fn record_contrast(&mut self, _contrast: f64) {}
-
-    /// Returns the stored row that stands in for a new query. The index must not use it to find
-    /// its neighbors, because a new query would lack that shortcut.
-    fn get_held_out_slot(&self) -> Option<u32> {
-        None
-    }
+    /// Appends the precise distance of each hit so far, in any order.
+    fn list_distances(&self, distances: &mut Vec<f64>);
 
     /// Returns the exact distance of `slot` without keeping it, or `None` if it is invisible.
-    fn compute_distance(&self, slot: u32) -> Option<f32>;
+    fn compute_distance(&self, slot: Slot) -> Option<f32>;
 }
 
 /// An approximate nearest-neighbor index over the slots of one collection.
@@ -158,13 +139,13 @@ pub trait VectorIndex: Send + Sync {
     /// A search that starts after this call returns can find each of them until it is removed,
     /// even while concurrent maintenance moves it. Batches hold 50 to 250 slots under a steady
     /// load, and up to 65,536 with a thread pool.
-    fn insert(&self, slots: &[u32], context: UpdateContext<'_>);
+    fn insert(&self, slots: &[Slot], context: UpdateContext<'_>);
 
     /// Removes `slots`, all of which are in the index.
     ///
     /// Their vectors stay readable until this call returns. After that, the slots can be inserted
     /// again with other vectors.
-    fn remove(&self, slots: &[u32], context: UpdateContext<'_>);
+    fn remove(&self, slots: &[Slot], context: UpdateContext<'_>);
 
     /// Does one step of deferred work, a few milliseconds at most, and returns whether more is due.
     ///
@@ -172,50 +153,51 @@ pub trait VectorIndex: Send + Sync {
     /// backlog. Work that search quality cannot do without belongs in `insert` and `remove`.
     fn maintain(&self, context: UpdateContext<'_>) -> bool;
 
-    /// Does one step of a rebuild that only makes searches cheaper, and returns whether more is due.
+    /// Does one step of training that only makes searches cheaper, and returns whether more is due.
     ///
-    /// The engine gives these steps a small share of a core.
+    /// The engine runs these steps within the CPU share of maintenance.
     fn train(&self, _context: UpdateContext<'_>) -> bool {
         false
     }
 
     /// Submits the candidates for `query` to `reranker`, roughly nearest first.
     ///
-    /// Candidates can be rejected, so the search should continue while the distance bound is
-    /// infinite or unsubmitted rows are likely to beat it. It may give up once it has done about
-    /// the work of scanning all rows; the engine then completes the result by an exact scan.
-    fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker);
+    /// It works in rounds, until `rule` or `reranker` ends it or no candidate is left. If it then has
+    /// fewer than `k` hits, the engine completes the result by an exact scan.
+    fn search(
+        &self,
+        query: &IndexQuery<'_>,
+        rule: &mut dyn StoppingRule,
+        reranker: &mut dyn Reranker,
+    );
 
     /// Returns the factor that converts the distances of `vector` to those that the index computes in float32.
     fn compute_distance_factor(&self, _vector: &[f32]) -> f64 {
         1.0
     }
 
-    /// Serializes the index while updates continue.
-    ///
-    /// Rows that are inserted, removed or moved meanwhile may be left out or written twice. The
-    /// engine adds the file header and checksums.
-    fn save(&self, writer: &mut dyn io::Write) -> io::Result<()>;
+    /// Writes the parts that its [image](crate::image) lacks, while updates continue. Returns the
+    /// state that [`load`](Self::load) needs with them. After an error, the next save writes a base.
+    fn save(&self, sink: &mut dyn ImageSink) -> io::Result<Vec<u8>>;
 
-    /// Fills this empty index from the output of [`save`](Self::save), and returns the slots that
-    /// it now holds. The engine inserts the other rows.
-    ///
-    /// Slot numbers do not survive a restart: `slot_map[saved_slot]` is the row's current slot.
-    /// A saved slot that maps to [`REMOVED_SLOT`] or lies beyond the map must be dropped.
-    ///
-    /// # Errors
-    ///
-    /// Any malformed or outdated input gives an error, after which the engine discards the index.
+    /// Fills this empty index from an image, and returns the slots that it now holds. The engine
+    /// inserts the other rows, or discards the index after an error. `context` has a thread pool.
     fn load(
         &self,
+        state: &[u8],
+        source: &dyn ImageSource,
+        context: UpdateContext<'_>,
+    ) -> io::Result<SlotSet>;
+
+    /// Does the same for a file of releases 0.1 to 0.3. `slot_map[saved_slot]` is a row's current
+    /// slot. A saved slot that maps to [`Slot::NONE`] or lies beyond the map is dropped.
+    fn load_legacy_file(
+        &self,
         reader: &mut dyn io::Read,
-        slot_map: &[u32],
+        slot_map: &[Slot],
         context: UpdateContext<'_>,
     ) -> io::Result<SlotSet>;
 
     /// Returns the bytes of memory that the index holds.
     fn get_memory_bytes(&self) -> usize;
 }
-
-/// Marks a saved row that no longer exists, in the slot map of [`VectorIndex::load`].
-pub const REMOVED_SLOT: u32 = u32::MAX;

@@ -1,7 +1,7 @@
 //! The order in which a scan reads and prefetches the blocks of its lists.
 //!
-//! One core reads memory about 30% faster from four places in turn than from one after another. So
-//! the blocks of all lists form one sequence, whose four quarters are interleaved.
+//! One core reads memory about 30% faster from several addresses in turn than from one after another. So
+//! the blocks of all lists form one sequence, whose eighths are interleaved.
 
 use std::array::from_fn;
 use std::marker::PhantomData;
@@ -9,10 +9,10 @@ use std::marker::PhantomData;
 use crate::memory::prefetch_line;
 use crate::{AtomicLine, CACHE_LINE_BYTES, MAX_LIST_BLOCK_COUNT, prefetch_address};
 
-const PART_COUNT: usize = 4;
+const PART_COUNT: usize = 8;
 
 /// The lines that are requested ahead of the block being scored.
-const PREFETCH_LINE_COUNT: usize = 112;
+const PREFETCH_LINE_COUNT: usize = 72;
 
 /// Storage for a [`BlockStream`]. Reuse it to avoid allocation.
 #[derive(Default)]
@@ -84,9 +84,9 @@ impl<'a> BlockStream<'a> {
         );
         let (rounds, remainder) = interleaved_blocks[..count].as_chunks_mut::<PART_COUNT>();
         let part_length = rounds.len();
-        for (index, round) in rounds.iter_mut().enumerate() {
-            for (part, block) in round.iter_mut().enumerate() {
-                *block = blocks[part * part_length + index];
+        for part in 0..PART_COUNT {
+            for (round, &block) in rounds.iter_mut().zip(&blocks[part * part_length..]) {
+                round[part] = block;
             }
         }
         remainder.copy_from_slice(&blocks[PART_COUNT * part_length..count]);

@@ -21,6 +21,9 @@ const MAX_BISECTION_STEPS: usize = 16;
 /// Up to this many of the best scores are nearly all among the best two of their lanes.
 pub(crate) const MAX_LANE_SELECTION_COUNT: usize = 24;
 
+pub(crate) const LANE_NUMBERS: [u32; LANE_COUNT] =
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+
 /// A list of items with scores, lower being better, that accepts only scores below its limit.
 #[derive(Debug)]
 pub struct Candidates {
@@ -58,16 +61,7 @@ pub(crate) struct Appender<'a> {
 impl Appender<'_> {
     #[inline(always)]
     pub(crate) fn append_below<L: Lanes>(&mut self, scores: L, items: [u32; LANE_COUNT], limit: L) {
-        self.append_masked(scores, items, scores.compare_below(limit));
-    }
-
-    #[inline(always)]
-    pub(crate) fn append_masked<L: Lanes>(
-        &mut self,
-        scores: L,
-        items: [u32; LANE_COUNT],
-        mask: u16,
-    ) {
+        let mask = scores.compare_below(limit);
         L::compress(
             cast(scores.to_array()),
             mask,
@@ -366,10 +360,7 @@ fn find_limit<L: Lanes>(vectors: &[[f32; LANE_COUNT]], length: usize, count: usi
                 [low_count, high_count].map(|count| (count as f32 + 1.0).sqrt().sqrt());
             low + ((target - low_root) / (high_root - low_root)).clamp(0.1, 0.9) * (high - low)
         };
-        let mut below_count = 0;
-        for &vector in vectors {
-            below_count += L::load(vector).compare_below(L::splat(limit)).count_ones() as usize;
-        }
+        let below_count = count_lanes_below::<L>(vectors, limit);
         if below_count < count {
             (low, low_count) = (limit, below_count);
         } else if below_count > count + count / 4 {
@@ -388,12 +379,17 @@ fn count_below<L: Lanes>(candidates: &Candidates, limit: f32) -> usize {
         candidates.length / LANE_COUNT,
     );
     let last_mask = (1 << (candidates.length % LANE_COUNT)) - 1;
-    let mut count =
-        (L::load(vectors[full_count]).compare_below(L::splat(limit)) & last_mask).count_ones();
-    for &vector in &vectors[..full_count] {
-        count += L::load(vector).compare_below(L::splat(limit)).count_ones();
+    let last_lanes = L::load(vectors[full_count]).compare_below(L::splat(limit)) & last_mask;
+    last_lanes.count_ones() as usize + count_lanes_below::<L>(&vectors[..full_count], limit)
+}
+
+#[inline(always)]
+fn count_lanes_below<L: Lanes>(vectors: &[[f32; LANE_COUNT]], limit: f32) -> usize {
+    let mut counts = [0; LANE_COUNT];
+    for &vector in vectors {
+        counts = L::load(vector).count_below(L::splat(limit), counts);
     }
-    count as usize
+    counts.iter().sum::<u32>() as usize
 }
 
 #[inline(always)]
@@ -428,27 +424,44 @@ fn split_off_best<L: Lanes>(candidates: &mut Candidates, count: usize, best: &mu
         }
         return;
     };
-    let (limit, infinity) = (L::splat(limit), L::splat(f32::INFINITY));
-    candidates.length = 0;
-    best.append(
-        length,
-        #[inline(always)]
-        |best| {
-            candidates.append(
-                0,
-                #[inline(always)]
-                |rest| {
-                    for start in (0..length).step_by(LANE_COUNT) {
-                        let scores = L::load(cast(*get_window(rest.scores, start)));
-                        let items = *get_window(rest.items, start);
-                        let mask = scores.compare_below(limit);
-                        best.append_masked(scores, items, mask);
-                        rest.append_masked(scores, items, scores.compare_below(infinity) & !mask);
-                    }
-                },
+    // Few are taken, so only their indexes are compressed, and the last candidates fill their positions.
+    best.reserve(length);
+    let (lanes, mut taken_count) = (*std::hint::black_box(&LANE_NUMBERS), 0);
+    for (batch, first_index) in vectors.chunks(64).zip((0..).step_by(64)) {
+        // Most vectors have no score below the limit, and a batch skips those without a mispredicted branch.
+        let mut selected_vectors = 0u64;
+        for &vector in batch.iter().rev() {
+            let is_selected = L::load(vector).has_lane_below(L::splat(limit));
+            selected_vectors = 2 * selected_vectors + u64::from(is_selected);
+        }
+        while selected_vectors != 0 {
+            let index = selected_vectors.trailing_zeros();
+            let mask = L::load(batch[index as usize]).compare_below(L::splat(limit));
+            let start = (first_index + index) * LANE_COUNT as u32;
+            L::compress(
+                std::array::from_fn(|lane| start + lanes[lane]),
+                mask,
+                get_window(&mut best.items, taken_count),
             );
-        },
+            taken_count += mask.count_ones() as usize;
+            selected_vectors &= selected_vectors - 1;
+        }
+    }
+    (best.length, candidates.length) = (taken_count, length - taken_count);
+    let (scores, items) = (
+        &mut candidates.scores[..length],
+        &mut candidates.items[..length],
     );
+    let taken = best
+        .scores
+        .iter_mut()
+        .zip(&mut best.items[..taken_count])
+        .rev();
+    for ((score, item), last) in taken.zip((0..length).rev()) {
+        let index = *item as usize;
+        (*score, *item) = (scores[index], items[index]);
+        (scores[index], items[index]) = (scores[last], items[last]);
+    }
 }
 
 #[inline(always)]
@@ -478,7 +491,7 @@ mod tests {
     proptest! {
         #[test]
         fn splitting_off_the_best_partitions_the_candidates(
-            values in prop::collection::vec(-2000i32..2000, 0..900),
+            values in prop::collection::vec(-2000i32..2000, 0..2500),
             divisor in prop::sample::select(vec![1, 500, 5000]),
             count in 1usize..500,
         ) {
@@ -508,6 +521,8 @@ mod tests {
             for set in InstructionSet::list_supported() {
                 let mut candidates = Candidates::default();
                 (0..).zip(&scores).for_each(|(item, &score)| candidates.push(score, item));
+                let negative_count = scores.iter().filter(|&&score| score < 0.0).count();
+                prop_assert_eq!(vectorize!(set, count_below(&candidates, 0.0)), negative_count);
                 if scores.len() > count + count / 4 {
                     vectorize!(set, keep_best(&mut candidates, count));
                 }

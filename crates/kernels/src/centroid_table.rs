@@ -48,7 +48,10 @@ impl CentroidCode {
 
     fn decode(&self, dimension: usize) -> Vec<f32> {
         let decode = |code: u8| (f32::from(code) - CODE_OFFSET) * self.step;
-        let pairs = (self.bytes.iter()).map(|byte| [decode(byte & 15), decode(byte >> BITS)]);
+        let pairs = self
+            .bytes
+            .iter()
+            .map(|byte| [decode(byte & 15), decode(byte >> BITS)]);
         let mut vector = Vec::from_iter(pairs).into_flattened();
         vector.truncate(dimension);
         vector
@@ -74,7 +77,8 @@ impl TableQuery {
 
     fn set(&mut self, vector: &[f32]) {
         self.groups.clear();
-        (self.groups).resize(vector.len().div_ceil(GROUP_DIMENSION), [[0; 4]; 8]);
+        self.groups
+            .resize(vector.len().div_ceil(GROUP_DIMENSION), [[0; 4]; 8]);
         crate::run_vectorized(
             #[inline(always)]
             || {
@@ -117,13 +121,20 @@ impl CentroidScan {
         );
     }
 
-    /// Returns the nearest centroid, after multiplying the distance of one centroid by a factor if
-    /// `weighted_centroid` names both.
-    pub fn find_nearest(&mut self, weighted_centroid: Option<(usize, f32)>) -> usize {
+    /// Multiplies the distances by `weights`, and one of them also by a factor if `weighted_centroid`
+    /// names both. Returns the centroid that is then nearest.
+    pub fn find_nearest(
+        &mut self,
+        weights: &[f32],
+        weighted_centroid: Option<(usize, f32)>,
+    ) -> usize {
         if let Some((centroid, factor)) = weighted_centroid {
             self.distances.as_flattened_mut()[centroid] *= factor;
         }
-        vectorize!(InstructionSet::get_active(), find_minimum(&self.distances))
+        vectorize!(
+            InstructionSet::get_active(),
+            find_minimum(&mut self.distances, weights)
+        )
     }
 
     /// Returns the selected centroids, in ascending order.
@@ -160,8 +171,10 @@ impl CentroidTable {
                 .zip(code.bytes.chunks(4))
             {
                 // Byte `j` of a word has the codes `j` and `j + 4`. A query is zero beyond the dimension.
-                let codes =
-                    (bytes.iter().rev()).fold(0, |codes, &byte| codes << 8 | u32::from(byte));
+                let codes = bytes
+                    .iter()
+                    .rev()
+                    .fold(0, |codes, &byte| codes << 8 | u32::from(byte));
                 let spread = |codes: u32| {
                     (0..4).fold(0, |word, index| {
                         word | (codes >> (4 * index) & 15) << (8 * index)
@@ -225,8 +238,9 @@ fn scan_table<L: Lanes>(table: &CentroidTable, query: &TableQuery, scan: &mut Ce
             sums.add_lines::<BITS>(lines, group);
         }
         let dots = L::convert_i32(sums.get_totals::<BITS>()).sub(offset);
-        let distances =
-            (L::load(norms).add(query_norm)).sub(dots.mul(L::load(steps).mul(dot_factor)));
+        let distances = L::load(norms)
+            .add(query_norm)
+            .sub(dots.mul(L::load(steps).mul(dot_factor)));
         minimum = minimum.min(distances);
         *output = distances.to_array();
     }
@@ -234,9 +248,12 @@ fn scan_table<L: Lanes>(table: &CentroidTable, query: &TableQuery, scan: &mut Ce
 }
 
 #[inline(always)]
-fn find_minimum<L: Lanes>(vectors: &[[f32; LANE_COUNT]]) -> usize {
+fn find_minimum<L: Lanes>(vectors: &mut [[f32; LANE_COUNT]], weights: &[f32]) -> usize {
+    for (value, weight) in vectors.as_flattened_mut().iter_mut().zip(weights) {
+        *value *= weight;
+    }
     let mut minimum = L::splat(f32::MAX);
-    for &values in vectors {
+    for &values in &*vectors {
         minimum = L::load(values).min(minimum);
     }
     let (limit, mut index) = (L::splat(minimum.reduce(L::min).next_up()), 0);

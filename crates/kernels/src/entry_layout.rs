@@ -1,6 +1,6 @@
 //! The arrangement of encoded residuals in cache lines.
 //!
-//! A *block* holds code word `i` of 16 entries in its line `i`, so one multiply-add instruction
+//! A *block* holds code word `i` of 16 entries in its line `i`, so one instruction
 //! advances 16 dot products and no horizontal sum is needed. Each pair of blocks follows one line
 //! with their 32 norms in bfloat16. A vacant position has a NaN norm, so no scan reports it.
 
@@ -13,6 +13,7 @@ const VACANT_NORM: u32 = 0xffff;
 /// Reads and writes the entries in a run of lines. One thread may write while others scan.
 #[derive(Clone, Copy, Debug)]
 pub struct EntryLayout {
+    format: CodeFormat,
     block_line_count: usize,
 }
 
@@ -20,6 +21,7 @@ impl EntryLayout {
     /// Creates the layout for the scanned part of codes in `format`.
     pub fn new(format: CodeFormat) -> Self {
         Self {
+            format,
             block_line_count: format.get_scanned_word_count(),
         }
     }
@@ -71,9 +73,9 @@ impl EntryLayout {
     /// also sees this thread's earlier writes.
     #[inline]
     pub fn write(self, lines: &[AtomicLine], position: usize, words: &[u32]) {
-        for (line, &word) in self.locate(lines, position).1.iter().zip(&words[1..]) {
-            line.set_word(position % LANE_COUNT, word);
-        }
+        let block = self.locate(lines, position).1;
+        self.format
+            .write_codes(block, position % LANE_COUNT, &words[1..]);
         fence(Ordering::Release);
         self.set_norm(lines, position, words[0].saturating_add(0x8000) >> 16);
     }
@@ -85,11 +87,7 @@ impl EntryLayout {
         if !norm.is_nan() {
             words.push(norm.to_bits());
             let block = self.locate(lines, position).1;
-            words.extend(
-                block
-                    .iter()
-                    .map(|line| line.get_word(position % LANE_COUNT)),
-            );
+            words.extend(self.format.read_codes(block, position % LANE_COUNT));
         }
     }
 

@@ -3,52 +3,85 @@
 //! Sums use 16 lanes in a fixed order without fused multiply-add, so that every instruction set
 //! rounds identically.
 
-use std::array::from_fn;
-
 use tidegate_core::Metric;
 
-use crate::{LANE_COUNT, run_vectorized};
+use crate::arch::lanes::{Lanes, vectorize};
+use crate::{InstructionSet, LANE_COUNT};
 
 /// Below this squared norm, float32 squares may have underflowed.
 pub const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;
 
+/// A type in which vectors are stored.
+pub(crate) trait Component: Copy + Into<f32> {
+    fn load_lanes<L: Lanes>(values: [Self; LANE_COUNT]) -> L;
+}
+
+impl Component for f32 {
+    #[inline(always)]
+    fn load_lanes<L: Lanes>(values: [Self; LANE_COUNT]) -> L {
+        L::load(values)
+    }
+}
+
 /// Returns the sums of `terms(a[i], b[i])`. Several sums in one pass overlap their additions.
 #[inline(always)]
-fn sum_terms<const N: usize>(
+fn sum_terms<L: Lanes, T: Component, const N: usize>(
     a: &[f32],
-    b: &[f32],
-    terms: impl Fn(f32, f32) -> [f32; N],
+    b: &[T],
+    terms: impl Fn(L, L) -> [L; N],
 ) -> [f32; N] {
     assert_eq!(a.len(), b.len(), "vector dimensions differ");
     let (a_chunks, a_remainder) = a.as_chunks::<LANE_COUNT>();
     let (b_chunks, b_remainder) = b.as_chunks::<LANE_COUNT>();
-    let mut sums = [[0.0; LANE_COUNT]; N];
-    for (a_chunk, b_chunk) in a_chunks.iter().zip(b_chunks) {
-        for (index, lanes) in sums.iter_mut().enumerate() {
-            *lanes = from_fn(|lane| lanes[lane] + terms(a_chunk[lane], b_chunk[lane])[index]);
+    let mut sums = [L::splat(0.0); N];
+    for (&a_chunk, &b_chunk) in a_chunks.iter().zip(b_chunks) {
+        let terms = terms(L::load(a_chunk), T::load_lanes(b_chunk));
+        for index in 0..N {
+            sums[index] = sums[index].add(terms[index]);
         }
     }
-    // The barrier stops LLVM from narrowing the loop's vectors to suit the reduction.
-    let sums = std::hint::black_box(sums);
     let mut totals = [0.0; N];
-    for (index, (lanes, total)) in sums.iter().zip(&mut totals).enumerate() {
-        let halves: [f32; 8] = from_fn(|lane| lanes[lane] + lanes[lane + 8]);
-        let quarters: [f32; 4] = from_fn(|lane| halves[lane] + halves[lane + 4]);
-        let sum = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
-        let remainder = a_remainder.iter().zip(b_remainder);
-        *total = remainder.fold(sum, |sum, (&a, &b)| sum + terms(a, b)[index]);
+    for index in 0..N {
+        totals[index] = sums[index].reduce_sum();
+    }
+    for (&a, &b) in a_remainder.iter().zip(b_remainder) {
+        let terms = terms(L::splat(a), L::splat(b.into()));
+        for index in 0..N {
+            totals[index] += terms[index].to_array()[0];
+        }
     }
     totals
 }
 
 #[inline(always)]
-pub(crate) fn sum_products(a: &[f32], b: &[f32]) -> f32 {
-    sum_terms(a, b, |a, b| [a * b])[0]
+pub(crate) fn sum_products<L: Lanes>(a: &[f32], b: &[impl Component]) -> f32 {
+    sum_terms(
+        a,
+        b,
+        #[inline(always)]
+        |a: L, b| [a.mul(b)],
+    )[0]
 }
 
 #[inline(always)]
-fn sum_squared_differences(a: &[f32], b: &[f32]) -> f32 {
-    sum_terms(a, b, |a, b| [(a - b) * (a - b)])[0]
+pub(crate) fn sum_squared_differences<L: Lanes>(a: &[f32], b: &[impl Component]) -> f32 {
+    sum_terms(
+        a,
+        b,
+        #[inline(always)]
+        |a: L, b| [a.sub(b).mul(a.sub(b))],
+    )[0]
+}
+
+/// Returns the dot product, and the squared norm of `b`.
+#[inline(always)]
+pub(crate) fn sum_products_and_squares<L: Lanes>(a: &[f32], b: &[impl Component]) -> [f32; 2] {
+    sum_terms(
+        a,
+        b,
+        #[inline(always)]
+        |a: L, b| [a.mul(b), b.mul(b)],
+    )
 }
 
 #[cold]
@@ -69,18 +102,12 @@ fn compute_precise_squared_l2(a: &[f32], b: &[f32]) -> f64 {
 
 /// Returns the dot product of `a` and `b`. Panics if their lengths differ.
 pub fn compute_dot(a: &[f32], b: &[f32]) -> f32 {
-    run_vectorized(
-        #[inline(always)]
-        || sum_products(a, b),
-    )
+    vectorize!(InstructionSet::get_active(), sum_products(a, b))
 }
 
 /// Returns the squared Euclidean distance between `a` and `b`. Panics if their lengths differ.
 pub fn compute_squared_l2(a: &[f32], b: &[f32]) -> f32 {
-    run_vectorized(
-        #[inline(always)]
-        || sum_squared_differences(a, b),
-    )
+    vectorize!(InstructionSet::get_active(), sum_squared_differences(a, b))
 }
 
 /// Writes the dot product of `left` row `i` and `right` row `j` to `dots[i * right rows + j]`.
@@ -123,29 +150,29 @@ pub fn compute_dot_matrix(dimension: usize, left: &[f32], right: &[f32], dots: &
 
 /// Scales `vector` to unit length. A zero vector stays zero.
 pub fn normalize(vector: &mut [f32]) {
-    run_vectorized(
-        #[inline(always)]
-        || {
-            let squared_norm = sum_products(vector, vector);
-            if squared_norm >= MIN_ACCURATE_SQUARED_NORM && squared_norm.is_finite() {
-                let inverse_norm = squared_norm.sqrt().recip();
-                vector.iter_mut().for_each(|value| *value *= inverse_norm);
-            } else {
-                let norm = compute_precise_dot(vector, vector)
-                    .sqrt()
-                    .max(f64::MIN_POSITIVE);
-                vector
-                    .iter_mut()
-                    .for_each(|value| *value = (f64::from(*value) / norm) as f32);
-            }
-        },
-    );
+    vectorize!(InstructionSet::get_active(), scale_to_unit_length(vector));
+}
+
+#[inline(always)]
+fn scale_to_unit_length<L: Lanes>(vector: &mut [f32]) {
+    let squared_norm = sum_products::<L>(vector, vector);
+    if squared_norm >= MIN_ACCURATE_SQUARED_NORM && squared_norm.is_finite() {
+        let inverse_norm = squared_norm.sqrt().recip();
+        vector.iter_mut().for_each(|value| *value *= inverse_norm);
+    } else {
+        let norm = compute_precise_dot(vector, vector)
+            .sqrt()
+            .max(f64::MIN_POSITIVE);
+        vector
+            .iter_mut()
+            .for_each(|value| *value = (f64::from(*value) / norm) as f32);
+    }
 }
 
 /// A query prepared for exact float32 distances to rows. Rows need not be normalized.
 #[derive(Clone, Debug)]
 pub struct ExactQuery {
-    metric: Metric,
+    pub(crate) metric: Metric,
     vector: Vec<f32>,
 }
 
@@ -166,10 +193,7 @@ impl ExactQuery {
 
     /// Returns the distance to `row`. Panics if its dimension differs from the query's.
     pub fn compute_distance(&self, row: &[f32]) -> f32 {
-        run_vectorized(
-            #[inline(always)]
-            || self.compute_distance_inline(row),
-        )
+        vectorize!(InstructionSet::get_active(), compute_distance(self, row))
     }
 
     /// Like [`compute_distance`](Self::compute_distance), but also right where float32 products underflow.
@@ -192,31 +216,35 @@ impl ExactQuery {
             distances.len() * dimension,
             "rows must hold one row per distance"
         );
-        run_vectorized(
-            #[inline(always)]
-            || {
-                for (row, distance) in rows.chunks_exact(dimension).zip(distances) {
-                    *distance = self.compute_distance_inline(row);
-                }
-            },
+        vectorize!(
+            InstructionSet::get_active(),
+            fill_distances(self, rows, distances)
         );
     }
+}
 
-    #[inline(always)]
-    fn compute_distance_inline(&self, row: &[f32]) -> f32 {
-        match self.metric {
-            Metric::L2 => sum_squared_differences(&self.vector, row),
-            Metric::Dot => -sum_products(&self.vector, row),
-            Metric::Cosine => {
-                let [dot, squared_norm] = sum_terms(&self.vector, row, |a, b| [a * b, b * b]);
-                let cosine = if squared_norm >= MIN_ACCURATE_SQUARED_NORM {
-                    dot / squared_norm.sqrt()
-                } else {
-                    let norm = compute_precise_dot(row, row).sqrt().max(f64::MIN_POSITIVE);
-                    (compute_precise_dot(&self.vector, row) / norm) as f32
-                };
-                -cosine.clamp(-1.0, 1.0)
-            }
+#[inline(always)]
+fn fill_distances<L: Lanes>(query: &ExactQuery, rows: &[f32], distances: &mut [f32]) {
+    for (row, distance) in rows.chunks_exact(query.vector.len()).zip(distances) {
+        *distance = compute_distance::<L>(query, row);
+    }
+}
+
+#[inline(always)]
+fn compute_distance<L: Lanes>(query: &ExactQuery, row: &[f32]) -> f32 {
+    let vector = query.get_vector();
+    match query.metric {
+        Metric::L2 => sum_squared_differences::<L>(vector, row),
+        Metric::Dot => -sum_products::<L>(vector, row),
+        Metric::Cosine => {
+            let [dot, squared_norm] = sum_products_and_squares::<L>(vector, row);
+            let cosine = if squared_norm >= MIN_ACCURATE_SQUARED_NORM {
+                dot / squared_norm.sqrt()
+            } else {
+                let norm = compute_precise_dot(row, row).sqrt().max(f64::MIN_POSITIVE);
+                (compute_precise_dot(vector, row) / norm) as f32
+            };
+            -cosine.clamp(-1.0, 1.0)
         }
     }
 }
@@ -226,8 +254,6 @@ pub(crate) mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::InstructionSet;
-    use crate::arch::dispatch;
 
     /// Generates two vectors of one dimension.
     pub(crate) fn generate_vector_pair() -> impl Strategy<Value = (Vec<f32>, Vec<f32>)> {
@@ -250,10 +276,26 @@ pub(crate) mod tests {
                 query.compute_distances(&b.repeat(2), &mut batch);
                 prop_assert!((f64::from(batch[1]) - expected).abs() <= tolerance);
                 for set in InstructionSet::list_supported() {
-                    let distance = dispatch!(set, run(#[inline(always)] || query.compute_distance_inline(&b)));
+                    let distance = vectorize!(set, compute_distance(&query, &b));
                     prop_assert_eq!(distance, batch[1], "{:?}", set);
                 }
             }
+        }
+    }
+
+    /// Replicas of different releases must report the same scores.
+    #[test]
+    fn terms_are_summed_in_a_fixed_order() {
+        for dimension in [15, 64, 100, 768] {
+            let values = Vec::from_iter((0..dimension).map(|index| (index as f32).sin()));
+            let (chunks, remainder) = values.as_chunks::<LANE_COUNT>();
+            let sum_lane = |lane: usize| chunks.iter().map(|chunk| chunk[lane]).sum::<f32>();
+            let sum_half = |lane| sum_lane(lane) + sum_lane(lane + 8);
+            let [a, b, c, d] = [0, 1, 2, 3].map(|lane| sum_half(lane) + sum_half(lane + 4));
+            let expected = remainder
+                .iter()
+                .fold((a + c) + (b + d), |sum, value| sum + value);
+            assert_eq!(compute_dot(&values, &vec![1.0; dimension]), expected);
         }
     }
 

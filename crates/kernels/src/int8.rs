@@ -7,7 +7,8 @@ use tidegate_core::Metric;
 
 use crate::arch::dispatch;
 use crate::{
-    AtomicLine, CACHE_LINE_BYTES, InstructionSet, SegmentedArray, normalize, run_vectorized,
+    AtomicLine, CACHE_LINE_BYTES, Centroid, InstructionSet, SegmentedArray, normalize,
+    run_vectorized,
 };
 
 const MAX_CODE: f32 = 127.0;
@@ -55,6 +56,19 @@ pub(crate) fn quantize_symmetric(values: &[f32], max_code: f32, codes: &mut [i8]
         *code = round_to_integer(value * inverse_scale) as i8;
     }
     scale
+}
+
+/// Returns the nearest vector to `values` that [`QuantizedRows`] stores without error under `l2`.
+pub fn round_to_int8(values: &[f32]) -> Vec<f32> {
+    /// With a step of 16 significant bits, its product with any code is exact.
+    const STEP_MASK: u32 = !0xff;
+    let step = (find_max_magnitude(values) / MAX_CODE).max(f32::MIN_POSITIVE);
+    let step = f32::from_bits(step.to_bits() & STEP_MASK);
+    Vec::from_iter(
+        values
+            .iter()
+            .map(|value| round_to_integer(value / step) as f32 * step),
+    )
 }
 
 /// A vector prepared for distances to [`QuantizedRows`]. Reuse it to avoid allocation.
@@ -105,6 +119,12 @@ impl QuantizedRows {
     pub fn reserve_rows(&self, row_count: usize) {
         self.codes.reserve_rows(row_count);
         self.factors.reserve_rows(row_count);
+    }
+
+    /// Frees the rows from `row_count` on. Reserving them again gives arbitrary vectors.
+    pub fn truncate_rows(&self, row_count: usize) {
+        self.codes.truncate_rows(row_count);
+        self.factors.truncate_rows(row_count);
     }
 
     /// Returns the bytes that the reserved rows occupy.
@@ -170,6 +190,15 @@ impl QuantizedRows {
         self.load_factors(index).scale
     }
 
+    /// Returns the dequantized row `index`.
+    #[inline]
+    pub fn get_centroid(&self, index: usize) -> Centroid<'_> {
+        Centroid {
+            lines: self.codes.get_row(index),
+            step: Some(self.get_step(index)),
+        }
+    }
+
     /// Returns the squared norm of the dequantized row `index`.
     #[inline]
     pub fn get_squared_norm(&self, index: usize) -> f32 {
@@ -181,6 +210,24 @@ impl QuantizedRows {
     pub fn prefetch_row(&self, index: usize) {
         self.codes.prefetch_row(index);
         self.factors.prefetch_row_start(index);
+    }
+
+    /// Starts loading the rows `indexes`. Many long rows would evict each other, so only the first
+    /// of them are loaded whole.
+    pub fn prefetch_rows(&self, indexes: &[u32]) {
+        const MAX_LINE_COUNT: usize = 256;
+        let indexes = indexes.iter().map(|&index| index as usize);
+        indexes
+            .clone()
+            .for_each(|index| self.factors.prefetch_row_start(index));
+        indexes
+            .clone()
+            .for_each(|index| self.codes.prefetch_row_start(index));
+        if let line_count @ 2.. = self.codes.get_row_length() {
+            indexes
+                .take(MAX_LINE_COUNT / line_count)
+                .for_each(|index| self.codes.prefetch_row(index));
+        }
     }
 
     /// Estimates the distance from `query` to each of the rows `indexes`. It does not prefetch.
@@ -238,6 +285,18 @@ mod tests {
                 dispatch!(set, compute_int8_dots(&lines[..3], rows, |_, dot| dots.push(dot)));
                 prop_assert_eq!(dots, [expected], "{:?}", set);
             }
+        }
+
+        #[test]
+        fn a_rounded_vector_is_stored_without_error(values in prop::collection::vec(-1e3f32..1e3, 96)) {
+            let (rows, expected) = (QuantizedRows::new(Metric::L2, 96), round_to_int8(&values));
+            let (mut row, mut actual) = (QuantizedQuery::default(), vec![0.0; 96]);
+            rows.reserve_rows(1);
+            rows.encode_query(&expected, &mut row);
+            rows.store_query(0, &row);
+            rows.get_centroid(0).read(&mut actual);
+            prop_assert_eq!(actual, expected);
+            prop_assert!(rows.get_centroid(0).compute_squared_l2(&values) <= 24.0 * row.get_step().powi(2));
         }
 
         #[test]

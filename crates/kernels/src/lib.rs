@@ -15,8 +15,10 @@ mod candidates;
 mod centroid;
 mod centroid_table;
 mod code_format;
+mod code_layout;
 mod entry_layout;
 mod float;
+mod float16;
 mod ground_truth;
 mod int8;
 mod list_scan;
@@ -39,13 +41,13 @@ pub use float::{
     normalize,
 };
 pub use ground_truth::{GroundTruth, Neighbor};
-pub use int8::{QuantizedQuery, QuantizedRows};
+pub use int8::{QuantizedQuery, QuantizedRows, round_to_int8};
 pub use list_scan::{ListQuery, MAX_LIST_BLOCK_COUNT, ScannedList, VACANT_WORD, get_entry_norm};
 pub use matrix::Matrix;
 pub use memory::{
     AlignedBuffer, AtomicLine, CACHE_LINE_BYTES, CachedMiMalloc, HybridAllocator, SegmentedArray,
-    get_segment_end, prefetch, prefetch_address, prefetch_pages, release_free_memory,
-    use_small_arenas,
+    get_segment_end, prefetch, prefetch_address, prefetch_ahead, prefetch_pages,
+    release_free_memory, use_small_arenas,
 };
 pub use residual::{Residual, ScoreFormula};
 pub use rotation::Rotation;

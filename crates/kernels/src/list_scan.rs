@@ -63,11 +63,11 @@ fn encode_list_entry<L: Lanes, const BITS: usize>(
     encode_entry::<L, BITS>(residual, format, words);
     let levels = CodeLevels::<L>::new::<BITS>(residual, format);
     let mut sums = L::splat(0.0);
-    let lines = &centroid.lines[..format.scanned_dimension / LANE_COUNT];
-    for (line, &values) in lines.iter().zip(&residual.values) {
+    let scanned_values = &residual.values[..format.scanned_dimension / LANE_COUNT];
+    for (index, &values) in scanned_values.iter().enumerate() {
         sums = levels
             .compute_signed_codes(values)
-            .mul_add(L::load(line.load_as()), sums);
+            .mul_add(centroid.load_lanes(index), sums);
     }
     let projection = sums.reduce_sum() * format.get_level_scale();
     let round = |bits: u32| bits.saturating_add(0x8000) >> 16;
@@ -77,7 +77,7 @@ fn encode_list_entry<L: Lanes, const BITS: usize>(
 }
 
 /// One list of a scan.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct ScannedList<'a> {
     /// At most [`MAX_LIST_BLOCK_COUNT`] blocks.
     pub blocks: &'a [AtomicLine],
@@ -168,7 +168,16 @@ fn scan_lists<L: Lanes, const BITS: usize>(
         scan_into::<L, BITS>(query, format, lists, &mut minima);
         minima.append_best(lists, count, candidates);
     } else {
-        scan_into::<L, BITS>(query, format, lists, &mut BestScores { candidates, count });
+        scan_into::<L, BITS>(
+            query,
+            format,
+            lists,
+            &mut BestScores {
+                lists,
+                candidates,
+                count,
+            },
+        );
     }
     candidates.keep_best(count);
 }
@@ -238,7 +247,7 @@ fn scan_blocks<L: Lanes, S: CodeSums, const BITS: usize>(
     };
     let code_factor = formula.dot_factor * format.get_level_scale();
     let (sum_factor, groups) = (L::splat(code_factor * query.step), query.groups);
-    let sum_offset = L::splat(-code_factor * get_code_offset(BITS) * query.sum);
+    let sum_offset = -code_factor * get_code_offset(BITS) * query.sum;
     let projection_factor = L::splat(-formula.dot_factor * projection_weight);
     sink.add_blocks(
         #[inline(always)]
@@ -256,14 +265,15 @@ fn scan_blocks<L: Lanes, S: CodeSums, const BITS: usize>(
             }
             let list = &lists[block.number / MAX_LIST_BLOCK_COUNT];
             let (norms, projections) = L::split_bfloat16_pairs(factors);
-            let slopes = norms.mul_add(L::splat(formula.quadratic), L::splat(list.formula.linear));
-            let slopes = slopes.add(projections.mul_add(projection_factor, sum_offset));
+            let slopes = projections.mul_add(
+                projection_factor,
+                L::splat(list.formula.linear + sum_offset),
+            );
+            let slopes = norms.mul_add(L::splat(formula.quadratic), slopes);
             let slopes = L::convert_i32(sums.get_totals::<BITS>()).mul_add(sum_factor, slopes);
             Some(ScoredBlock {
                 scores: norms.mul_add(slopes, L::splat(list.formula.constant)),
                 number: block.number as u32,
-                first_item: list.first_item
-                    + (block.number % MAX_LIST_BLOCK_COUNT * LANE_COUNT) as u32,
             })
         },
     );
@@ -299,12 +309,9 @@ pub(crate) mod tests {
                 encode_list_entry(residual, format, row, centroid, &mut words)
             );
             let refinement = Vec::from_iter(words.drain(block_length..).map(Into::into));
-            for (line, &word) in blocks[position / LANE_COUNT * block_length..]
-                .iter()
-                .zip(&words)
-            {
-                line.set_word(position % LANE_COUNT, word);
-            }
+            let block = &blocks[position / LANE_COUNT * block_length..];
+            block[0].set_word(position % LANE_COUNT, words[0]);
+            format.write_codes(&block[1..], position % LANE_COUNT, &words[1..]);
             entries.push((get_entry_norm(words[0]), refinement));
         }
         (blocks, entries)

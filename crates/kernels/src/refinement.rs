@@ -31,14 +31,14 @@ pub(crate) fn encode_refinement<L: Lanes>(
         return;
     };
     let values = get_last_pairs(&residual.values, words.len());
-    let lines = get_last_pairs(centroid.lines, words.len());
+    let indexes = (residual.values.len() - 2 * words.len()..).step_by(2);
     let mut sums = L::splat(0.0);
-    for ((word, values), lines) in words.iter_mut().zip(values).zip(lines) {
+    for ((word, values), index) in words.iter_mut().zip(values).zip(indexes) {
         *word = 0;
-        for half in 0..2 {
-            let signs = L::splat(0.0).compare_below(L::load(values[half]));
+        for (half, &values) in values.iter().enumerate() {
+            let signs = L::splat(0.0).compare_below(L::load(values));
             *word |= u32::from(signs) << (half * LANE_COUNT);
-            sums = sums.add(L::load(lines[half].load_as()).apply_signs(signs));
+            sums = sums.add(centroid.load_lanes::<L>(index + half).apply_signs(signs));
         }
     }
     *projection = sums.reduce_sum().to_bits();

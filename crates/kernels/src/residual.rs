@@ -32,7 +32,7 @@ pub(crate) use vectorize_for_width;
 /// The coefficients of a scan's score: `constant + norm * (linear + quadratic * norm) +
 /// dot_factor * dot`, where `norm` is an entry's residual norm and `dot` is the estimated dot
 /// product of its residual with the scanning [`Residual`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ScoreFormula {
     /// Added to every score.
     pub constant: f32,
@@ -107,7 +107,7 @@ impl Residual {
     pub fn set_uncentered(&mut self, vector: &[f32]) {
         static ZERO_LINES: [AtomicLine; MAX_DIMENSION / LANE_COUNT] = bytemuck::zeroed();
         let lines = &ZERO_LINES[..Centroid::get_line_count(vector.len())];
-        self.set(vector, Centroid { lines });
+        self.set(vector, Centroid::from_lines(lines));
     }
 
     /// Returns the squared distance between the vector and the centroid.
@@ -160,11 +160,6 @@ impl Residual {
 
 #[inline(always)]
 pub(crate) fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], centroid: Centroid) {
-    assert_eq!(
-        vector.len(),
-        centroid.lines.len() * LANE_COUNT,
-        "dimensions differ"
-    );
     let inputs = vector.as_chunks::<LANE_COUNT>().0;
     if residual.values.len() != inputs.len() {
         residual.values.resize(inputs.len(), [0.0; LANE_COUNT]);
@@ -176,9 +171,9 @@ pub(crate) fn set_residual<L: Lanes>(residual: &mut Residual, vector: &[f32], ce
         .0
         .iter()
         .zip(residual.values.as_chunks_mut::<2>().0);
-    for (lines, (inputs, outputs)) in centroid.lines.as_chunks::<2>().0.iter().zip(pairs) {
-        let low = L::load(inputs[0]).sub(L::load(lines[0].load_as()));
-        let high = L::load(inputs[1]).sub(L::load(lines[1].load_as()));
+    for (index, (inputs, outputs)) in pairs.enumerate() {
+        let low = L::load(inputs[0]).sub(centroid.load_lanes(2 * index));
+        let high = L::load(inputs[1]).sub(centroid.load_lanes(2 * index + 1));
         *outputs = [low.to_array(), high.to_array()];
         squares = squares.add(low.mul_add(low, high.mul(high)));
     }
@@ -240,11 +235,10 @@ impl<L: Lanes> CodeLevels<L> {
     #[inline(always)]
     pub fn compute_signed_codes(self, values: [f32; LANE_COUNT]) -> L {
         let rounding_offset = L::splat(ROUNDING_OFFSET);
-        (self
-            .compute_levels(values)
+        self.compute_levels(values)
             .add(rounding_offset)
-            .sub(rounding_offset))
-        .sub(self.offset)
+            .sub(rounding_offset)
+            .sub(self.offset)
     }
 }
 

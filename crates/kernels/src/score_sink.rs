@@ -5,7 +5,7 @@ use std::array::from_fn;
 use bytemuck::cast;
 
 use crate::arch::lanes::Lanes;
-use crate::candidates::select_from_lanes;
+use crate::candidates::{LANE_NUMBERS, select_from_lanes};
 use crate::{Candidates, LANE_COUNT, MAX_LIST_BLOCK_COUNT, ScannedList};
 
 /// The most lists whose blocks [`LaneMinima`] can tell apart.
@@ -18,15 +18,20 @@ const BATCH_LENGTH: usize = 32;
 /// Candidates are selected once there are twice as many as are kept, and twice this many more.
 const SELECTION_SLACK: usize = 64;
 
-const LANE_NUMBERS: [u32; LANE_COUNT] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
-
 const BLOCK_NUMBER_MASK: u32 = (MAX_KEYED_LIST_COUNT * MAX_LIST_BLOCK_COUNT - 1) as u32;
 
 pub(crate) struct ScoredBlock<L> {
     pub scores: L,
     /// See [`crate::block_stream::Block::number`].
     pub number: u32,
-    pub first_item: u32,
+}
+
+/// Returns the item of the first lane of the block `number`.
+#[inline(always)]
+fn get_first_item(lists: &[ScannedList], number: u32) -> u32 {
+    let number = number as usize;
+    lists[number / MAX_LIST_BLOCK_COUNT].first_item
+        + (number % MAX_LIST_BLOCK_COUNT * LANE_COUNT) as u32
 }
 
 /// Receives the scores of a scan.
@@ -37,6 +42,7 @@ pub(crate) trait ScoreSink<L: Lanes> {
 
 /// Appends every entry that may be among the best `count`.
 pub(crate) struct BestScores<'a> {
+    pub lists: &'a [ScannedList<'a>],
     pub candidates: &'a mut Candidates,
     pub count: usize,
 }
@@ -45,7 +51,7 @@ impl<L: Lanes> ScoreSink<L> for BestScores<'_> {
     #[inline(always)]
     fn add_blocks(&mut self, mut score_block: impl FnMut() -> Option<ScoredBlock<L>>) {
         let mut scores = [L::splat(0.0); BATCH_LENGTH];
-        let mut selections = [(0, 0); BATCH_LENGTH];
+        let mut numbers = [0; BATCH_LENGTH];
         let mut block_count = BATCH_LENGTH;
         while block_count == BATCH_LENGTH {
             if self.candidates.get_items().len() / 2 > self.count + SELECTION_SLACK {
@@ -56,10 +62,8 @@ impl<L: Lanes> ScoreSink<L> for BestScores<'_> {
             while block_count < BATCH_LENGTH
                 && let Some(block) = score_block()
             {
-                let mask = block.scores.compare_below(limit);
-                (scores[block_count], selections[block_count]) =
-                    (block.scores, (block.first_item, mask));
-                selected_blocks |= u32::from(mask != 0) << block_count;
+                (scores[block_count], numbers[block_count]) = (block.scores, block.number);
+                selected_blocks |= u32::from(block.scores.has_lane_below(limit)) << block_count;
                 block_count += 1;
             }
             self.candidates.append(
@@ -70,11 +74,11 @@ impl<L: Lanes> ScoreSink<L> for BestScores<'_> {
                     let lanes = *std::hint::black_box(&LANE_NUMBERS);
                     while selected_blocks != 0 {
                         let index = selected_blocks.trailing_zeros() as usize;
-                        let (first_item, mask) = selections[index];
-                        appender.append_masked(
+                        let first_item = get_first_item(self.lists, numbers[index]);
+                        appender.append_below(
                             scores[index],
                             from_fn(|lane| first_item + lanes[lane]),
-                            mask,
+                            limit,
                         );
                         selected_blocks &= selected_blocks - 1;
                     }
@@ -121,12 +125,8 @@ impl<L: Lanes> LaneMinima<L> {
         let keys: [f32; 2 * LANE_COUNT] = cast([self.keys[0].to_array(), self.keys[1].to_array()]);
         while mask != 0 {
             let index = mask.trailing_zeros() as usize;
-            let block = (keys[index].to_bits() & BLOCK_NUMBER_MASK) as usize;
-            let position = block % MAX_LIST_BLOCK_COUNT * LANE_COUNT + index % LANE_COUNT;
-            candidates.push(
-                keys[index],
-                lists[block / MAX_LIST_BLOCK_COUNT].first_item + position as u32,
-            );
+            let first_item = get_first_item(lists, keys[index].to_bits() & BLOCK_NUMBER_MASK);
+            candidates.push(keys[index], first_item + (index % LANE_COUNT) as u32);
             mask &= mask - 1;
         }
     }
@@ -135,7 +135,7 @@ impl<L: Lanes> LaneMinima<L> {
 impl<L: Lanes> ScoreSink<L> for LaneMinima<L> {
     #[inline(always)]
     fn add_blocks(&mut self, mut score_block: impl FnMut() -> Option<ScoredBlock<L>>) {
-        while let Some(ScoredBlock { scores, number, .. }) = score_block() {
+        while let Some(ScoredBlock { scores, number }) = score_block() {
             // `min` replaces the NaN of a vacancy.
             let keys = replace_low_bits(scores.min(L::splat(f32::MAX)), |_| number);
             self.keys = [

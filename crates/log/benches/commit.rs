@@ -93,15 +93,13 @@ async fn main() {
     let cluster = Cluster::start(arguments.replicas, |config| {
         config.is_zone_relay_enabled = !arguments.no_relay;
         config.retention_bytes = arguments.retention_bytes;
-        config.cluster_secret =
-            (arguments.tls).then(|| ClusterSecret::new("s".repeat(32)).unwrap());
+        config.cluster_secret = arguments
+            .tls
+            .then(|| ClusterSecret::new("s".repeat(32)).unwrap());
     })
     .await;
     let table = arguments.table;
-    let settings = CollectionSettings {
-        dimension: table.dimension,
-        metric: Metric::L2,
-    };
+    let settings = CollectionSettings::new(table.dimension, Metric::L2);
     cluster.nodes[0]
         .commit(encode_command(Operation::CreateCollection(settings)))
         .await;
@@ -304,7 +302,8 @@ fn read_thread_cpu() -> BTreeMap<(String, String), u64> {
             .to_owned();
         let statistics = fs::read_to_string(path.join("schedstat")).ok()?;
         let nanoseconds = statistics.split(' ').next()?.parse().ok()?;
-        (name.starts_with("log")).then(|| ((path.display().to_string(), name), nanoseconds))
+        name.starts_with("log")
+            .then(|| ((path.display().to_string(), name), nanoseconds))
     };
     fs::read_dir("/proc/self/task")
         .unwrap()

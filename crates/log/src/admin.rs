@@ -14,7 +14,7 @@ use crate::branch::{Branch, has_branch_conflict};
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{RecoveredLog, get_log_epoch, send_history_request};
+use crate::history::{RecoveredLog, get_log_epoch};
 use crate::leadership;
 use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
@@ -109,7 +109,12 @@ pub(crate) async fn initialize_cluster(
         .identity
         .get_cluster_id()
         .unwrap_or_else(rand::random);
-    raise_version(context, &members, u32::MAX).await?;
+    raise_version(
+        context,
+        &members,
+        context.config.max_founding_version.to_number(),
+    )
+    .await?;
     consensus.adopt_cluster_id(context, cluster_id);
     let nodes: BTreeMap<_, _> = members.into_iter().map(|m| (m.replica, m)).collect();
     let membership = Membership::from(nodes);
@@ -144,8 +149,11 @@ pub(crate) async fn proceed_without(
 ) -> Result<u32> {
     let (nodes, details) = describe_members(&context).await?;
     // A leader without a quorum still sends heartbeats, so only its own answer shows that state.
-    let lacks_quorum =
-        |leader| (nodes.iter()).any(|node| node.member.replica == leader && node.leader.is_none());
+    let lacks_quorum = |leader| {
+        nodes
+            .iter()
+            .any(|node| node.member.replica == leader && node.leader.is_none())
+    };
     let mut leaders = nodes.iter().filter_map(|node| node.leader);
     if let Some(leader) = leaders.find(|&leader| !lacks_quorum(leader)) {
         let leader = format_node_id(leader);
@@ -176,15 +184,17 @@ pub(crate) async fn proceed_without(
         )));
     }
     let diverged = BTreeSet::from_iter(
-        (nodes.iter().zip(&details))
-            .filter(|(_, details)| details.as_ref().is_some_and(|details| details.is_diverged))
+        nodes
+            .iter()
+            .zip(&details)
+            .filter(|(_, details)| details.is_log_forked)
             .map(|(node, _)| node.member.replica),
     );
     if !is_quorum(&newest.membership, &(&answering - &diverged)) {
         return Err(make_precondition_error(format!(
             "there is no quorum without [{}], where {}",
             format_node_ids(&diverged),
-            RecoveryCause::Diverged
+            RecoveryCause::LogForked
         )));
     }
     let participants = Vec::from_iter(
@@ -210,9 +220,11 @@ pub(crate) async fn proceed_without(
     if let Some(last_log) = newest.report.last_log {
         // A later epoch commits what it recovers, which proves nothing about the entries that it lacks.
         let is_in_log_epoch = |term| get_epoch(term) == get_epoch(last_log.term);
-        let committed = (nodes.iter().zip(&details))
+        let committed = nodes
+            .iter()
+            .zip(&details)
             .filter(|(node, _)| is_in_log_epoch(node.report.term))
-            .filter_map(|(_, details)| details.as_ref()?.committed)
+            .filter_map(|(_, details)| details.committed)
             .max();
         let request = Request::StoreRecoveredLog(RecoveredLog {
             epoch: waiver.epoch,
@@ -220,7 +232,8 @@ pub(crate) async fn proceed_without(
             committed,
         });
         for node in &participants {
-            send_history_request(&Peer::from_member(&context, &node.member), request.clone())
+            Peer::from_member(&context, &node.member)
+                .call_control(request.clone())
                 .await
                 .map_err(|error| make_error(node, error))?;
         }
@@ -233,7 +246,8 @@ pub(crate) async fn proceed_without(
         let request = Request::PrepareEpoch {
             epoch: waiver.epoch,
         };
-        send_history_request(&Peer::from_member(&context, &node.member), request)
+        Peer::from_member(&context, &node.member)
+            .call_control(request)
             .await
             .map_err(|error| make_error(node, error))?;
     }
@@ -259,10 +273,10 @@ fn choose_epoch(highest_epoch: u32, unix_seconds: u32) -> Result<u32> {
 }
 
 /// Fails if `nodes` would be on different branches even with the term of a new epoch.
-fn check_single_branch(nodes: &[NodeDescription], details: &[Option<NodeDetails>]) -> Result<()> {
+fn check_single_branch(nodes: &[NodeDescription], details: &[NodeDetails]) -> Result<()> {
     let (mut branches, mut epochs) = (Vec::new(), Vec::new());
     for (node, details) in nodes.iter().zip(details) {
-        let mut branch = Branch::from_description(node, details.as_ref());
+        let mut branch = Branch::from_description(node, details);
         epochs.push((node.member.url.clone(), branch.term_epoch));
         branch.term_epoch = u32::MAX;
         branches.push(branch);
@@ -277,7 +291,7 @@ fn check_single_branch(nodes: &[NodeDescription], details: &[Option<NodeDetails>
 /// Returns the descriptions of the members that answer, this node included.
 async fn describe_members(
     context: &Arc<Context>,
-) -> Result<(Vec<NodeDescription>, Vec<Option<NodeDetails>>)> {
+) -> Result<(Vec<NodeDescription>, Vec<NodeDetails>)> {
     let cluster_id = context.identity.get_cluster_id();
     if let Some(cause @ (RecoveryCause::AwaitingFounding | RecoveryCause::NotMember)) =
         context.get_recovery_cause()
@@ -302,9 +316,7 @@ async fn describe_members(
             .describe_with_details()
             .await
             .ok()?;
-        if let Some(details) = &details {
-            add_leaving_voters(&mut node, &details.committed_membership);
-        }
+        add_leaving_voters(&mut node, &details.committed_membership);
         (node.cluster_id.or(cluster_id) == cluster_id).then_some((node, details))
     };
     Ok(join_all(members.iter().map(describe))
@@ -320,7 +332,10 @@ pub(crate) async fn hand_over_leadership(context: Arc<Context>) -> Result<()> {
 }
 
 fn get_consensus(context: &Context) -> Result<Arc<Consensus>> {
-    (context.consensus.load_full()).ok_or_else(|| Error::unavailable("the node is starting"))
+    context
+        .consensus
+        .load_full()
+        .ok_or_else(|| Error::unavailable("the node is starting"))
 }
 
 async fn wait_until_writable(context: &Context) -> Result<()> {

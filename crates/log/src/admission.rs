@@ -3,6 +3,13 @@
 //! It asks the seeds and members for their reports and, at the same time, the leader for a rejoin
 //! entry. A node with an empty directory also learns its cluster from these answers. Without
 //! a leader, a node whose flush record a quorum confirms keeps its previous fence.
+//!
+//! The snapshot of a whole machine has old seeds as well as an old disk. So a node with entries but
+//! no current flush record uses no reports during the peer discovery period, in which any running
+//! member connects to it. It awaits each node of its cluster that has connected, as it does a seed.
+//!
+//! A node sends its seeds to the other members whenever it rejoins or rereads them. New seeds start
+//! an unfinished admission again.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +21,6 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidegate_core::ClusterVersion;
 use tokio::time::Instant;
 
 use crate::branch::{Branch, ReportedBranches};
@@ -22,7 +28,7 @@ use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{find_report_url, has_forked, report_fork};
-use crate::history::check_not_diverged;
+use crate::history::check_log_not_forked;
 use crate::markers::{Marker, MissingEntries};
 use crate::member_history::MemberHistory;
 use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
@@ -48,7 +54,7 @@ const MAX_SKIPPED_TERMS: u64 = 1 << 14;
 
 struct PeerState {
     node: NodeDescription,
-    details: Option<NodeDetails>,
+    details: NodeDetails,
     record_report: Option<RecordReport>,
 }
 
@@ -62,7 +68,7 @@ enum Answer {
     ForkReported,
 }
 
-struct Admission<'a> {
+struct RejoinCoordinator<'a> {
     context: &'a Arc<Context>,
     consensus: &'a Consensus,
     own: Option<(NodeDescription, NodeDetails)>,
@@ -82,6 +88,8 @@ struct Admission<'a> {
     /// The seeds of each member. An old disk may have been restored together with old settings.
     member_seeds: BTreeMap<ReplicaId, Vec<String>>,
     skipped_term_count: u64,
+    /// The rest of `peer_discovery_period`. Polls count it down, so a pause of the process does not.
+    remaining_discovery_time: Duration,
     has_seed_answered: bool,
     has_seed_named_cluster: bool,
     has_peer_named_leader: bool,
@@ -109,19 +117,22 @@ pub(crate) fn rank_description(node: &NodeDescription) -> (Option<LogPosition>, 
 
 /// Returns once this node is admitted and has caught up with its fence, or its disk has failed.
 pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus) -> io::Result<()> {
-    if check_not_diverged(context).is_err() {
+    if check_log_not_forked(context).is_err() {
         return std::future::pending().await;
     }
     // Read before the founding, whose entries would make a new directory look like an older copy.
     let last_log = consensus.wal.get_last_log_id().map(to_position);
-    if context.config.seed_urls.is_empty() && last_log.is_none() {
+    if context.seed_urls.borrow().is_empty() && last_log.is_none() {
         let members = vec![context.config.member.clone()];
         if let Err(error) = admin::initialize_cluster(context, consensus, members).await {
             tracing::error!(%error, "cannot found a one-replica cluster");
         }
     }
     let directory = &context.config.directory;
-    let mut admission = Admission {
+    let may_be_old_copy =
+        last_log.is_some_and(|last| last.index > 0) && consensus.wal.get_fence().is_none();
+    let needs_discovery = may_be_old_copy && !context.callers.lock().has_been_admitted();
+    let mut admission = RejoinCoordinator {
         context,
         consensus,
         own: None,
@@ -143,13 +154,15 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         started_at: Instant::now(),
         answered_urls: BTreeSet::new(),
         member_seeds: BTreeMap::new(),
-        skipped_term_count: match last_log.is_some_and(|last| last.index > 0)
-            && consensus.wal.get_fence().is_none()
-        {
+        skipped_term_count: match may_be_old_copy {
             true => rand::random_range(1..=MAX_SKIPPED_TERMS),
             false => 0,
         },
-        untried_seeds: context.iter_peer_seeds().cloned().collect(),
+        remaining_discovery_time: match needs_discovery {
+            true => context.config.peer_discovery_period,
+            false => Duration::ZERO,
+        },
+        untried_seeds: context.list_peer_seeds().into_iter().collect(),
     };
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
     poll_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -157,7 +170,11 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
     let mut stored_fence = None;
     loop {
         tokio::select! {
-            _ = poll_timer.tick() => admission.send_requests().await,
+            _ = poll_timer.tick() => {
+                admission.remaining_discovery_time =
+                    admission.remaining_discovery_time.saturating_sub(POLL_INTERVAL);
+                admission.send_requests().await;
+            }
             () = context.admission_wakeup.notified() => admission.send_requests().await,
             _ = view.changed() => admission.send_requests().await,
             Some(answer) = admission.requests.next() => admission.record_answer(answer),
@@ -183,17 +200,22 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         .change_marker(|directory| Marker::MissingEntries.remove_file(directory))
         .await?;
     send_report_to_quorum(context, consensus).await;
-    context.set_recovery_cause(None);
-    // A shorter log may name this node as the only voter, whose election no vote request checks.
-    consensus.raft.runtime_config().elect(true);
-    if admission.is_sole_voter() {
-        // A failure stops Raft, which the view's task reports.
-        let _ = consensus.raft.trigger().elect(false).await;
-    }
+    context.callers.lock().record_admission();
+    start_voting(context, consensus, admission.is_sole_voter()).await;
     Ok(())
 }
 
-impl Admission<'_> {
+pub(crate) async fn start_voting(context: &Context, consensus: &Consensus, should_campaign: bool) {
+    context.set_recovery_cause(None);
+    // A shorter log may name this node as the only voter, whose election no vote request checks.
+    consensus.raft.runtime_config().elect(true);
+    if should_campaign {
+        // A failure stops Raft, which the view's task reports.
+        let _ = consensus.raft.trigger().elect(false).await;
+    }
+}
+
+impl RejoinCoordinator<'_> {
     async fn send_requests(&mut self) {
         let context = self.context;
         let is_fenced = self.consensus.rejoin.lock().get_fence().is_some();
@@ -204,10 +226,10 @@ impl Admission<'_> {
         }
         if let Ok(own) = self.consensus.describe(context).await {
             let (node, details) = self.own.insert(own).clone();
-            self.record_branch(&context.config.member.url, &node, Some(&details));
+            self.record_branch(&context.config.member.url, &node, &details);
             let state = PeerState {
                 node,
-                details: Some(details),
+                details,
                 record_report: None,
             };
             self.record_description(self.get_round(), state);
@@ -224,7 +246,7 @@ impl Admission<'_> {
         };
         let silent_seeds = self.list_silent_seeds();
         for url in member_urls
-            .chain(context.iter_peer_seeds())
+            .chain(&context.list_peer_seeds())
             .chain(&silent_seeds)
             .chain(&caller_urls)
         {
@@ -268,7 +290,7 @@ impl Admission<'_> {
                 if state.is_err() {
                     self.branches.record_failure(&url);
                 }
-                let is_seed = self.context.config.seed_urls.contains(&url);
+                let is_seed = self.context.seed_urls.borrow().contains(&url);
                 if is_seed && let Ok(seed) = &state {
                     self.has_seed_answered = true;
                     self.has_seed_named_cluster |= seed.node.cluster_id.is_some();
@@ -280,13 +302,16 @@ impl Admission<'_> {
                     own_cluster_id.is_none() && self.has_seed_answered && self.members.is_empty();
                 match state {
                     Ok(peer)
-                        if (peer.node.cluster_id.zip(own_cluster_id))
+                        if peer
+                            .node
+                            .cluster_id
+                            .zip(own_cluster_id)
                             .is_some_and(|(a, b)| a != b) =>
                     {
                         self.warn_once(url, "the node belongs to another cluster");
                     }
                     Ok(peer) if may_be_founding && !is_seed && peer.node.leader.is_none() => {}
-                    Ok(peer) if !self.record_branch(&url, &peer.node, peer.details.as_ref()) => {}
+                    Ok(peer) if !self.record_branch(&url, &peer.node, &peer.details) => {}
                     Ok(peer) if self.detect_fork(&url, &peer) => {
                         self.warn_once(url, "the node has continued an outdated membership");
                     }
@@ -317,12 +342,12 @@ impl Admission<'_> {
         let Some(own) = &self.own else {
             return false;
         };
-        if let Some(url) = find_report_url(url, &peer.node, peer.details.as_ref(), own) {
+        if let Some(url) = find_report_url(url, &peer.node, &peer.details, own) {
             let report = report_fork(Peer::at_url(self.context, &url), own.clone());
             self.requests
                 .push(report.map(|()| Answer::ForkReported).boxed());
         }
-        has_forked(&peer.node, peer.details.as_ref(), own)
+        has_forked(&peer.node, &peer.details, own)
     }
 
     fn restore_fence_when_due(&mut self) {
@@ -338,8 +363,6 @@ impl Admission<'_> {
             let is_due = match self.is_sole_voter() {
                 // No peer confirms this record, and the node may have grown on another machine.
                 true => self.untried_seeds.is_empty() && !self.is_awaiting_seeds(),
-                // A rejoin entry of this version names no record, and so revokes the confirmations.
-                false if self.context.required_version.get() < ClusterVersion::V2 => true,
                 false => !self.has_peer_named_leader || wait_time >= PEER_EVIDENCE_TIMEOUT,
             };
             if is_due && self.find_valid_confirmations().is_some() {
@@ -426,34 +449,33 @@ impl Admission<'_> {
         let PeerState { node, details, .. } = peer;
         self.context.member_history.send_modify(|history| {
             history.merge(&MemberHistory::from_membership(&node.membership));
-            if let Some(details) = details {
-                history.merge_description(node, details);
-            }
+            history.merge_description(node, details);
         });
     }
 
     /// Returns whether the branch of `node`, which has answered at `url`, allows using its report.
-    fn record_branch(
-        &mut self,
-        url: &str,
-        node: &NodeDescription,
-        details: Option<&NodeDetails>,
-    ) -> bool {
+    fn record_branch(&mut self, url: &str, node: &NodeDescription, details: &NodeDetails) -> bool {
         let branch = Branch::from_description(node, details);
-        (self.branches).record_answer(url, branch, &Branch::get_local(self.context))
+        self.branches
+            .record_answer(url, branch, &Branch::get_local(self.context))
     }
 
     /// Returns the seeds of this node and of the voters that have not answered, and may know of a
-    /// later membership.
+    /// later membership. A node of this cluster that has connected since the start counts as a seed.
     fn list_silent_seeds(&self) -> BTreeSet<String> {
         let Some(newest) = &self.newest else {
             return BTreeSet::new();
         };
+        let caller_urls = self.context.callers.lock().list_startup_urls();
         let history = self.context.member_history.borrow();
-        (newest.report.voters.iter())
+        newest
+            .report
+            .voters
+            .iter()
             .filter_map(|voter| self.member_seeds.get(voter))
             .flatten()
-            .chain(self.context.iter_peer_seeds())
+            .chain(&self.context.list_peer_seeds())
+            .chain(&caller_urls)
             .filter(|&url| {
                 *url != self.context.config.member.url && !self.answered_urls.contains(url)
             })
@@ -491,7 +513,7 @@ impl Admission<'_> {
             record_report,
         } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
-        let seed_urls = details.as_ref().map(|details| details.seed_urls.clone());
+        let seed_urls = details.seed_urls.clone();
         if let Some(cluster_id) = node.cluster_id {
             self.learn_members(&mut node, details);
             if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
@@ -508,8 +530,7 @@ impl Admission<'_> {
             self.has_peer_named_leader |= node
                 .leader
                 .is_some_and(|leader| leader != self.context.get_replica());
-            self.member_seeds
-                .insert(*replica, seed_urls.unwrap_or_default());
+            self.member_seeds.insert(*replica, seed_urls);
             self.record_reports
                 .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();
@@ -519,6 +540,7 @@ impl Admission<'_> {
             rejoin.set_conditions(RoundConditions {
                 // A removed seed is not awaited, but it may have been added again.
                 is_suspended: prefers_record
+                    || !self.remaining_discovery_time.is_zero()
                     || self.branches.has_mixed_reports()
                     || !self.untried_seeds.is_empty()
                     || self.is_awaiting_seeds()
@@ -547,17 +569,9 @@ impl Admission<'_> {
         }
     }
 
-    fn learn_members(&mut self, node: &mut NodeDescription, details: Option<NodeDetails>) {
-        self.missing.committed = self
-            .missing
-            .committed
-            .max(details.as_ref().and_then(|details| details.committed));
-        // An earlier release does not say what is committed, so this node's own voters take part.
-        let own_membership = || self.own.as_ref().map(|(own, _)| own.membership.clone());
-        let committed = details
-            .map(|details| details.committed_membership)
-            .or_else(own_membership)
-            .unwrap_or_default();
+    fn learn_members(&mut self, node: &mut NodeDescription, details: NodeDetails) {
+        self.missing.committed = self.missing.committed.max(details.committed);
+        let committed = details.committed_membership;
         add_leaving_voters(node, &committed);
         if node.report.last_log.is_some()
             && Some(rank_description(node)) > self.newest.as_ref().map(rank_description)
@@ -582,7 +596,9 @@ impl Admission<'_> {
 
     fn is_sole_voter(&self) -> bool {
         let replica = self.context.get_replica();
-        (self.newest.as_ref()).is_some_and(|newest| newest.report.voters.iter().eq([&replica]))
+        self.newest
+            .as_ref()
+            .is_some_and(|newest| newest.report.voters.iter().eq([&replica]))
     }
 
     /// Returns whether this replica, at its current URL, is a member or a voter that is leaving.
@@ -662,10 +678,8 @@ async fn fetch_peer_state(
 async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {
     let replica = context.get_replica();
     let request = match context.get_record_id() {
-        Some(record_id) if context.required_version.get() >= ClusterVersion::V2 => {
-            Request::RejoinWithRecord { replica, record_id }
-        }
-        _ => Request::Rejoin { replica },
+        Some(record_id) => Request::RejoinWithRecord { replica, record_id },
+        None => Request::Rejoin { replica },
     };
     let response = context.call_leader(Lane::Control, request, CONTROL_TIMEOUT);
     Answer::RejoinEntry(match response.await {

@@ -2,13 +2,12 @@
 //!
 //! The hand-off costs two wake-ups, which take longer than a small entry does on an idle or a busy
 //! machine. But the log's thread also sends the heartbeats, so it gets only work of bounded size,
-//! and none for a while after the store was slow. See `journal/write-latency.md`.
+//! and none for a while after the store was slow. See `journal/decisions/log/write-latency.md`.
 
 use std::time::Duration;
 
 use openraft::EntryPayload;
 use tidegate_core::Command;
-use tidegate_core::command::Operation;
 
 use crate::raft_types::{Entry, Proposal, estimate_entry_size};
 
@@ -32,7 +31,8 @@ impl ApplyPolicy {
             && entries.clone().map(estimate_entry_size).sum::<usize>() <= MAX_INLINE_BYTES
             && entries.all(|entry| match &entry.payload {
                 EntryPayload::Normal(Proposal::Commands { batch, .. }) => {
-                    batch.iter().all(is_work_bounded_by_size)
+                    // A filter scans its collection, an update copies a vector, and a drop frees all rows.
+                    batch.iter().all(Command::is_plain_write)
                 }
                 _ => true,
             })
@@ -45,15 +45,10 @@ impl ApplyPolicy {
     }
 }
 
-/// A filter scans its collection, an attribute update copies a vector, and a drop frees all rows.
-fn is_work_bounded_by_size(command: &[u8]) -> bool {
-    Command::decode(command).is_ok_and(|command| matches!(command.operation, Operation::Write(_)))
-}
-
 #[cfg(test)]
 mod tests {
     use tidegate_core::Timestamp;
-    use tidegate_core::command::{ConditionalWrite, Upsert, Write};
+    use tidegate_core::command::{ConditionalWrite, Operation, Upsert, Write};
 
     use super::*;
     use crate::batch::{BatchPart, join_parts};

@@ -1,10 +1,8 @@
-//! Batches of encoded commands, and the policy for how long to collect one.
+//! Batches of encoded commands.
 
 use std::fmt;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -120,62 +118,6 @@ pub(crate) fn join_parts<'a>(parts: impl Iterator<Item = &'a BatchPart> + Clone)
     builder.finish()
 }
 
-/// Chooses the time between batches from the cluster's command rate.
-///
-/// An entry costs each replica an fsync and several thread wake-ups whatever its size, so a busy
-/// cluster should make few entries. A quiet one should not wait at all. The interval is
-/// proportional to the rate, which leaves a client that waits for each result unaffected.
-#[derive(Default)]
-pub(crate) struct Pacer {
-    state: Mutex<PacerState>,
-}
-
-#[derive(Default)]
-struct PacerState {
-    sample_start: Duration,
-    sample_command_count: usize,
-    sample_bytes: usize,
-    bytes_per_second: f64,
-    interval: Duration,
-}
-
-impl Pacer {
-    const MAX_INTERVAL: Duration = Duration::from_millis(4);
-    /// Shorter waits are below the timer's resolution.
-    const MIN_INTERVAL: Duration = Duration::from_millis(1);
-    /// The rate, in commands a second, at which the interval reaches its maximum.
-    const SATURATING_RATE: f64 = 8_000.0;
-    const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
-
-    /// Records that `batch` was applied at `now`, on the boot clock.
-    pub(crate) fn record_applied(&self, now: Duration, batch: &CommandBatch) {
-        let mut state = self.state.lock();
-        state.sample_command_count += batch.get_command_count();
-        state.sample_bytes += batch.get_size();
-        let elapsed = now.saturating_sub(state.sample_start);
-        if elapsed >= Self::SAMPLE_PERIOD {
-            let rate = state.sample_command_count as f64 / elapsed.as_secs_f64();
-            *state = PacerState {
-                sample_start: now,
-                sample_command_count: 0,
-                sample_bytes: 0,
-                bytes_per_second: state.sample_bytes as f64 / elapsed.as_secs_f64(),
-                interval: Self::MAX_INTERVAL.mul_f64((rate / Self::SATURATING_RATE).min(1.0)),
-            };
-        }
-    }
-
-    /// Returns the rate at which the log grew in the last sample period.
-    pub(crate) fn get_bytes_per_second(&self) -> f64 {
-        self.state.lock().bytes_per_second
-    }
-
-    /// Returns the least time between two batches, or `None` if they should be sent at once.
-    pub(crate) fn get_interval(&self) -> Option<Duration> {
-        Some(self.state.lock().interval).filter(|&interval| interval >= Self::MIN_INTERVAL)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -188,17 +130,5 @@ mod tests {
         assert_eq!(batch.get_command_count(), 4);
         let expected: [&[u8]; 4] = [b"a", b"b", b"", b"cd"];
         assert_eq!(batch.iter().collect::<Vec<_>>(), expected);
-    }
-
-    #[test]
-    fn interval_follows_the_command_rate() {
-        let pacer = Pacer::default();
-        let intervals = [(1, 1_000), (2, 30_000), (3, 1)].map(|(seconds, command_count)| {
-            let part = BatchPart::Command("x".into());
-            let batch = join_parts(std::iter::repeat_n(&part, command_count));
-            pacer.record_applied(Duration::from_secs(seconds), &batch);
-            pacer.get_interval()
-        });
-        assert_eq!(intervals, [None, Some(Pacer::MAX_INTERVAL), None]);
     }
 }

@@ -1,24 +1,32 @@
 //! Keeps the nodes of different branches of the epoch tree apart.
 //!
-//! Each forced recovery starts an epoch that descends from the epoch of the recovered log. Two
-//! recoveries that know nothing of each other start two branches, which their numbers cannot order.
-//! Nodes of different branches exchange only descriptions and confirmations. `docs/rejoin.md` has
-//! the argument.
+//! Each forced recovery starts an *epoch*, the upper 32 bits of the Raft term. Its number is the time
+//! in Unix seconds, plus a multiple of 2^20 if an earlier epoch is ahead of the clock. It descends
+//! from the epoch of the recovered log. Two recoveries that know nothing of each other start two
+//! branches, which their numbers cannot order: a clock can be wrong, and releases before 0.3 count from 1.
+//!
+//! **Rule:** two nodes exchange terms, votes, entries, checkpoints and reports only if the one with
+//! the higher epoch has, in its log, the last epoch that the other has committed. Otherwise they
+//! exchange only descriptions and confirmations. The participants of a forced recovery are exempt
+//! while they receive its log, and the recovery is refused if they have committed different branches.
+//!
+//! Each recovery takes a quorum, so the nodes that it leaves behind are a minority, and the others
+//! never help them to a leader. Old disks can make them look like a majority, so a count of disks
+//! decides nothing. A node with an old disk needs every voter's report, and does not accept that of
+//! the other branch. A node stops as diverged once a quorum confirms a leader of another branch. It
+//! has acknowledged nothing on the serving branch, so its empty report hides no promise.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::config::ReplicaId;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{check_not_diverged, get_log_epoch};
-use crate::raft_types::{Vote, VoteRequest, get_term};
-use crate::rejoin::{get_epoch, get_first_term};
+use crate::history::check_log_not_forked;
+use crate::rejoin::get_epoch;
 use crate::transport::{NodeDescription, NodeDetails, Peer, Request, Response};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,47 +37,38 @@ pub(crate) struct Branch {
     pub(crate) term_epoch: u32,
     /// The epoch of the last entry that the node knows to be committed.
     committed_epoch: u32,
-    /// The epochs that have entries in its log or checkpoint. An earlier release reports none.
+    /// The epochs that have entries in its log or checkpoint, if they are known.
     log_epochs: Option<BTreeSet<u32>>,
     /// Whether it takes part in a forced recovery, whose log it may have yet to receive.
     is_participant: bool,
-    /// [`Consensus::serving_epoch`] for this node, and 0 for a peer.
-    #[serde(skip)]
-    serving_epoch: u32,
 }
 
 impl Branch {
     pub(crate) fn get_local(context: &Context) -> Self {
         let committed_epoch = context.identity.get_applied_epoch();
-        let mut branch = Self::from_earlier_release(committed_epoch);
+        let mut branch = Self::from_epoch(committed_epoch);
         if let Some(consensus) = &*context.consensus.load() {
             let waiver_epoch = consensus.rejoin.lock().get_waiver_epoch();
             let term = consensus.wal.get_vote().map_or(0, |v| v.leader_id.term);
             branch.is_participant = waiver_epoch > committed_epoch;
-            branch.serving_epoch = consensus.serving_epoch.load(Ordering::Relaxed);
-            branch.term_epoch = get_epoch(term.max(consensus.wal.get_fence_term()))
-                .max(waiver_epoch)
-                .max(branch.serving_epoch);
+            branch.term_epoch =
+                get_epoch(term.max(consensus.wal.get_fence_term())).max(waiver_epoch);
         }
         branch.log_epochs = (branch.term_epoch > 0).then(|| list_log_epochs(context));
         branch
     }
 
-    pub(crate) fn from_description(node: &NodeDescription, details: Option<&NodeDetails>) -> Self {
-        let committed_epoch = match details {
-            Some(details) => details.committed.map(|entry| get_epoch(entry.term)),
-            None => get_log_epoch(node),
-        };
+    pub(crate) fn from_description(node: &NodeDescription, details: &NodeDetails) -> Self {
         Self {
             term_epoch: get_epoch(node.report.term),
-            committed_epoch: committed_epoch.unwrap_or(0),
-            log_epochs: details.map(|details| details.log_epochs.clone()),
+            committed_epoch: details.committed.map_or(0, |entry| get_epoch(entry.term)),
+            log_epochs: Some(details.log_epochs.clone()),
             ..Self::default()
         }
     }
 
     /// Returns the branch of a node of which only the `epoch` of its term is known.
-    pub(crate) fn from_earlier_release(epoch: u32) -> Self {
+    pub(crate) fn from_epoch(epoch: u32) -> Self {
         Self {
             term_epoch: epoch,
             committed_epoch: epoch,
@@ -93,10 +92,7 @@ impl Branch {
             || match &self.log_epochs {
                 Some(epochs) => epochs.contains(&other.committed_epoch),
                 // `other` has accepted that epoch, so it descends from the one that `other` committed.
-                None => {
-                    self.term_epoch == other.term_epoch
-                        || (self.term_epoch > 0 && self.term_epoch == other.serving_epoch)
-                }
+                None => self.term_epoch == other.term_epoch,
             }
     }
 }
@@ -156,81 +152,30 @@ impl ReportedBranches {
 
     /// Returns the URL and the epoch of each answering node, if they are not on one branch.
     pub(crate) fn find_conflict(&self) -> Option<Vec<(String, u32)>> {
-        let epochs = (self.latest.iter()).map(|(url, branch)| (url.clone(), branch.term_epoch));
+        let epochs = self
+            .latest
+            .iter()
+            .map(|(url, branch)| (url.clone(), branch.term_epoch));
         has_branch_conflict(self.latest.values()).then(|| epochs.collect())
     }
 }
 
-/// Returns whether this node's report would move `replica`, which runs an earlier release and
-/// adopts the term in any report, to a branch that has no leader.
-pub(crate) async fn must_withhold_report(context: &Arc<Context>, replica: ReplicaId) -> bool {
-    let own = Branch::get_local(context);
-    let may_be_abandoned = own.term_epoch > 0
-        && context.view.borrow().leader.is_none()
-        && check_not_diverged(context).is_ok();
-    let Some(peer) = context.get_peer(replica).filter(|_| may_be_abandoned) else {
-        return false;
-    };
-    peer.describe().await.is_ok_and(|node| {
-        let branch = Branch::from_description(&node, None);
-        branch.term_epoch < own.committed_epoch && branch.conflicts_with(&own)
-    })
-}
-
-/// Whenever this node has no leader, looks for a serving quorum on another branch, and for a
-/// descendant epoch on a node of an earlier release.
+/// Whenever this node has no leader, looks for a serving quorum on another branch.
 pub(crate) async fn compare_branches(context: &Arc<Context>, consensus: &Consensus) {
-    while check_not_diverged(context).is_ok() {
+    while check_log_not_forked(context).is_ok() {
         let view = context.wait_for_view(|view| view.leader.is_none()).await;
         let own = Branch::get_local(context);
         // Every branch descends from epoch 0.
         if own.term_epoch > 0 {
             let mut urls = BTreeSet::from_iter(context.list_caller_urls());
-            urls.extend(context.iter_peer_seeds().cloned());
+            urls.extend(context.list_peer_seeds());
             urls.extend(view.list_members().into_iter().map(|member| member.url));
             urls.remove(&context.config.member.url);
-            let compare = async |url: String| {
-                adopt_descendant_epoch(context, consensus, &own, &url).await;
-                compare_with_leader(context, consensus, &own, url).await
-            };
+            let compare = |url| compare_with_leader(context, consensus, &own, url);
             join_all(urls.into_iter().map(compare)).await;
         }
         tokio::time::sleep(COMPARISON_INTERVAL).await;
     }
-}
-
-/// Adopts the epoch of the node at `url` if that reports no log epochs, but can return this node's
-/// last committed entry.
-async fn adopt_descendant_epoch(
-    context: &Arc<Context>,
-    consensus: &Consensus,
-    own: &Branch,
-    url: &str,
-) -> Option<()> {
-    let peer = Peer::at_url(context, url);
-    let (node, None) = peer.describe_with_details().await.ok()? else {
-        return None;
-    };
-    let branch = Branch::from_description(&node, None);
-    if branch.term_epoch <= own.committed_epoch || !branch.conflicts_with(own) {
-        return None;
-    }
-    let committed = (consensus.get_committed())
-        .filter(|committed| get_epoch(get_term(committed)) >= own.committed_epoch)?;
-    let request = Request::FetchRelayed {
-        first_index: committed.index,
-        last_log_id: committed,
-    };
-    peer.call_control(request).await.ok()?;
-    // The stored term shows the result to nodes with empty logs, which compare the two reports.
-    let (wal, term) = (&consensus.wal, get_first_term(branch.term_epoch));
-    let vote = Vote::new(term, context.get_replica());
-    let request = VoteRequest::new(vote, wal.get_last_log_id());
-    consensus.raft.vote(request).await.ok()?;
-    if wal.get_vote()?.leader_id.term >= term {
-        (consensus.serving_epoch).fetch_max(branch.term_epoch, Ordering::Relaxed);
-    }
-    Some(())
 }
 
 /// Acts if the leader that the node at `url` names conflicts with `own`, and a quorum confirms it.
@@ -243,18 +188,13 @@ async fn compare_with_leader(
     let node = Peer::at_url(context, &url).describe().await.ok()?;
     let leader = Peer::from_member(context, node.membership.get_node(&node.leader?)?);
     let (node, details) = leader.describe_with_details().await.ok()?;
-    let branch = Some(Branch::from_description(&node, details.as_ref()))
+    let branch = Some(Branch::from_description(&node, &details))
         .filter(|branch| branch.conflicts_with(own))?;
     // A node of another cluster refuses this request.
     let response = leader.call_control(Request::Confirm { is_urgent: false });
     match response.await.ok()? {
         Response::Confirmed(confirmation) if confirmation.epoch == branch.term_epoch => {}
         _ => return None,
-    }
-    if details.is_none() && branch.term_epoch > own.term_epoch {
-        // Only its entries can show whether the leader's log descends from this node's.
-        (consensus.serving_epoch).fetch_max(branch.term_epoch, Ordering::Relaxed);
-        return Some(());
     }
     consensus.record_divergence(context).await.ok()
 }
@@ -285,10 +225,10 @@ mod tests {
             (make_branch(5, 3, &[2, 3]), true),
             (make_branch(9, 9, &[2, 9]), true),
             (make_branch(9, 2, &[2]), true),
-            (Branch::from_earlier_release(2), false),
-            (Branch::from_earlier_release(5), false),
-            (Branch::from_earlier_release(3), true),
-            (Branch::from_earlier_release(9), true),
+            (Branch::from_epoch(2), false),
+            (Branch::from_epoch(5), false),
+            (Branch::from_epoch(3), true),
+            (Branch::from_epoch(9), true),
         ] {
             assert_eq!(own.conflicts_with(&other), expected, "{other:?}");
         }

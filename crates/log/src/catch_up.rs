@@ -2,7 +2,8 @@
 //!
 //! The follower fetches from another follower, in its own zone if it can, so the leader's disk and
 //! network carry nothing extra. It takes committed entries if the source retains them, and
-//! otherwise a checkpoint first. Committed entries are in every later leader's log, so Raft can
+//! otherwise its [state](crate::transfer) first.
+//! Committed entries are in every later leader's log, so Raft can
 //! treat them as if the source's leader had sent them.
 
 use std::io;
@@ -10,13 +11,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
+use tidegate_core::ClusterVersion;
+use tokio::time::Instant;
 
 use crate::config::{Member, ReplicaId, format_node_id};
 use crate::consensus::{Consensus, make_heartbeat};
 use crate::context::Context;
 use crate::raft_types::{AppendRequest, LogId, Vote};
-use crate::transfer;
-use crate::transport::{Lane, Peer, Request, RequestError, Response};
+use crate::state_machine::SnapshotData;
+use crate::transfer::{
+    DownloadDirectory, DownloadRetries, Receiver, download_checkpoint, remove_download,
+};
+use crate::transport::{Lane, Peer, PeerError, Request, RequestError, Response};
 use crate::wal::MAX_READ_BYTES;
 
 /// The timeout of each request to the source.
@@ -41,7 +47,9 @@ pub(crate) async fn handle_catch_up(
     let response = consensus.handle_append(context, heartbeat).await?;
     if matches!(response, Response::Conflict { .. }) {
         let log_id = target;
-        (consensus.catch_up_target).send_replace(Some(CatchUpTarget { vote, log_id }));
+        consensus
+            .catch_up_target
+            .send_replace(Some(CatchUpTarget { vote, log_id }));
     }
     Ok(response)
 }
@@ -76,39 +84,85 @@ pub(crate) async fn read_committed_entries(
     }))
 }
 
+/// Sends `request` to the source of a catch-up.
+pub(crate) async fn fetch_from_source(source: &Peer, request: Request) -> io::Result<Response> {
+    let response = source.call(Lane::CatchUp, request, FETCH_TIMEOUT).await;
+    response.map_err(|error| match error {
+        PeerError::Refused(RequestError::Failed(_)) => io::Error::other(error),
+        _ => io::Error::new(io::ErrorKind::ConnectionAborted, error),
+    })
+}
+
+/// Returns whether `error` only says that the source did not serve a request.
+pub(crate) fn is_interruption(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ConnectionAborted
+}
+
 /// Catches up whenever a leader asks for it.
 pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) {
     let mut targets = consensus.catch_up_target.subscribe();
+    let (directory, mut retries) = (DownloadDirectory::new(context), DownloadRetries::default());
+    let mut receiver = Receiver::load(context).await;
     // The leader repeats its request until this node has caught up.
     while targets.changed().await.is_ok() {
         if context.gossip.get_local_report().is_space_exhausted {
-            transfer::discard_download(context).await;
+            // The download can be what exhausts the disk.
+            discard_download(context, &mut receiver).await;
             continue;
         }
+        let (started_at, download) = (Instant::now(), directory.find_partial_download().await);
+        let rate_limit = context.config.transfer_bytes_per_second;
+        let preferred = download
+            .filter(|&download| retries.should_keep_source(download, rate_limit))
+            .map(|download| download.source)
+            .or(receiver.get_preferred_source());
         let leader = targets
             .borrow()
             .map(|target| target.vote.leader_id.voted_for);
-        let Some(source) = choose_source(context, leader) else {
+        let Some(source) = choose_source(context, leader, preferred) else {
             continue;
         };
         // Counted in advance, because a damaged checkpoint restarts Raft, and this task with it.
-        *(context.source_attempts.lock().entry(source.replica)).or_default() += 1;
-        let result = catch_up_from(context, consensus, &source).await;
+        // A download counts once, however often it is resumed.
+        context
+            .source_attempts
+            .lock()
+            .entry(source.replica)
+            .and_modify(|count| *count += u32::from(preferred != Some(source.replica)))
+            .or_insert(1);
+        let result = catch_up_from(context, consensus, &source, &mut receiver, &mut retries).await;
         *context.transfer_progress.lock() = None;
-        match result {
-            Ok(()) => drop(context.source_attempts.lock().remove(&source.replica)),
-            Err(error) => {
-                let source = format_node_id(source.replica);
-                tracing::warn!(%error, source, "cannot catch up from a peer");
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
+        let Err(error) = result else {
+            context.source_attempts.lock().remove(&source.replica);
+            discard_download(context, &mut receiver).await;
+            continue;
+        };
+        let source = format_node_id(source.replica);
+        tracing::warn!(%error, source, "cannot catch up from a peer");
+        // Only a later request shows that it is not this node that is cut off.
+        targets.mark_unchanged();
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        receiver.record_failure(&error, started_at.elapsed());
+        if let Some(current) = directory.find_partial_download().await {
+            retries.record_failure(&error, started_at.elapsed(), download, current);
         }
     }
 }
 
-/// Returns the best member to fetch from. The choice is stable until a source fails, so that a
-/// download resumes after a restart, and differs between nodes, which spreads the load.
-fn choose_source(context: &Context, leader: Option<ReplicaId>) -> Option<Member> {
+async fn discard_download(context: &Arc<Context>, receiver: &mut Receiver) {
+    *receiver = Receiver::default();
+    if let Err(error) = remove_download(context).await {
+        tracing::warn!(%error, "cannot remove the download directory");
+    }
+}
+
+/// Returns the `preferred` member, or else the best one to fetch from. That choice differs between
+/// nodes, which spreads the load.
+fn choose_source(
+    context: &Context,
+    leader: Option<ReplicaId>,
+    preferred: Option<ReplicaId>,
+) -> Option<Member> {
     let own = &context.config.member;
     let live_voters = context.gossip.list_live_voters();
     let view = context.view.borrow();
@@ -120,6 +174,7 @@ fn choose_source(context: &Context, leader: Option<ReplicaId>) -> Option<Member>
     others.min_by_key(|member| {
         let is_live = live_voters.contains(&member.replica) || leader == Some(member.replica);
         (
+            preferred != Some(member.replica),
             !is_live,
             attempts.get(&member.replica).copied(),
             leader == Some(member.replica),
@@ -133,17 +188,14 @@ async fn catch_up_from(
     context: &Arc<Context>,
     consensus: &Consensus,
     source: &Member,
+    receiver: &mut Receiver,
+    retries: &mut DownloadRetries,
 ) -> io::Result<()> {
     let peer = Peer::from_member(context, source);
     let get_target = || *consensus.catch_up_target.borrow();
     let mut after = consensus.get_committed();
     while get_target().is_some_and(|target| after < target.log_id) {
-        let response = peer.call(
-            Lane::CatchUp,
-            Request::FetchEntries { after },
-            FETCH_TIMEOUT,
-        );
-        after = match response.await.map_err(io::Error::other)? {
+        after = match fetch_from_source(&peer, Request::FetchEntries { after }).await? {
             Response::Entries(Some(request)) => {
                 let response = consensus.handle_append(context, request).await;
                 let Ok(Response::Matched(matched)) = response else {
@@ -151,32 +203,44 @@ async fn catch_up_from(
                 };
                 matched
             }
-            _ => install_checkpoint(context, consensus, source).await?,
+            _ => transfer_state(context, consensus, source, receiver, retries).await?,
         };
     }
     Ok(())
 }
 
-/// Replaces this node's state with the checkpoint of `source`, and returns its position.
-async fn install_checkpoint(
+/// Replaces this node's state with that of `source`, and returns its position.
+async fn transfer_state(
     context: &Arc<Context>,
     consensus: &Consensus,
     source: &Member,
+    receiver: &mut Receiver,
+    retries: &mut DownloadRetries,
 ) -> io::Result<Option<LogId>> {
-    let committed = consensus.get_committed();
-    let (offer_vote, epoch_starts, snapshot) =
-        transfer::download_checkpoint(context, source, committed).await?;
-    let log_id = snapshot.meta.last_log_id;
+    let ((offer_vote, state), data) = if context.required_version.get() >= ClusterVersion::V4 {
+        let fetch = receiver.fetch_difference(context, consensus, source);
+        (Box::pin(fetch).await?, SnapshotData::Difference)
+    } else {
+        let download = download_checkpoint(context, source, consensus.get_committed(), retries);
+        (
+            download.await?,
+            SnapshotData::Files(context.get_download_directory()),
+        )
+    };
+    let log_id = state.last_applied;
     // The leader may have changed during the download.
     let vote = match *consensus.catch_up_target.borrow() {
         Some(target) if target.vote > offer_vote => target.vote,
         _ => offer_vote,
     };
-    (consensus
-        .check_checkpoint(context, vote, log_id, &epoch_starts)
-        .await)
+    consensus
+        .check_checkpoint(context, vote, log_id, &state.epoch_starts)
+        .await
         .map_err(io::Error::other)?;
-    let response = consensus.raft.install_full_snapshot(vote, snapshot).await;
+    let response = consensus
+        .raft
+        .install_full_snapshot(vote, state.into_snapshot(data))
+        .await;
     if response.map_err(io::Error::other)?.vote != vote {
         return Err(io::Error::other("the leader changed during the download"));
     }

@@ -1,8 +1,17 @@
 //! Compares this node's row checksums with those of the other voters.
 //!
 //! Each node decides only about itself, from answers that it has just requested.
+//!
+//! It asks every voter for its recent checksums once a second. If a majority of all voters share one
+//! that is not its own, the node is *divergent*: it stops serving and hands over leadership, but still
+//! votes, because its log is intact. It asks again, and is rebuilt once a majority without it consists
+//! of admitted voters with equal rows. Without a majority for either side, a difference is a *dispute*.
+//!
+//! A replica with a dispute, or with the marker `divergent`, `load-mismatch` or `uncompared`, is not
+//! the source of a state transfer. A membership change that would leave only divergent voters is refused.
 
 mod markers;
+mod migration;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,11 +23,12 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
 use tidegate_store::{ChecksumHistory, ChecksumSample, Store};
 use tokio::sync::Notify;
 
 use self::markers::{Dispute, Markers};
+pub(crate) use self::migration::mark_uncompared_rows;
 use self::votes::Votes;
 use crate::config::ReplicaId;
 use crate::context::Context;
@@ -39,7 +49,7 @@ pub enum ChecksumState {
     /// Checksums differ, and nothing proves which is right. The node keeps serving.
     Disputed,
     /// The node's rows differ from a majority's or from the saved ones. It does not serve them.
-    Divergent,
+    ChecksumMismatch,
 }
 
 /// Recent checksums of one replica.
@@ -80,7 +90,8 @@ impl Checksums {
 
     /// Records that this start found neither a checkpoint nor a log entry.
     pub(crate) fn record_empty_start(&self) {
-        (self.empty_start_id).store(rand::random_range(1..=u64::MAX), Ordering::Relaxed);
+        self.empty_start_id
+            .store(rand::random_range(1..=u64::MAX), Ordering::Relaxed);
     }
 
     /// Returns a random id if this start found neither a checkpoint nor a log entry, and else 0.
@@ -99,6 +110,10 @@ impl Checksums {
             *markers = stored;
             markers.has_load_mismatch |= has_load_mismatch;
         });
+        // The process may have stopped between an installation and the save of its marker.
+        if self.is_unverified() {
+            self.mark_copied(store.get_applied_timestamp(), store.get_cluster_version());
+        }
         if has_load_mismatch {
             tracing::error!(
                 "the loaded rows differ from those that the checkpoint was written from; not serving them"
@@ -118,6 +133,18 @@ impl Checksums {
         self.save_markers(store)
     }
 
+    /// Records that the stored results through `timestamp` are a peer's.
+    pub(crate) fn mark_copied(&self, timestamp: Timestamp, version: ClusterVersion) {
+        if version >= ClusterVersion::V4 {
+            self.update_markers(|markers| markers.copied_through = Some(timestamp));
+        }
+    }
+
+    /// Returns whether a stored result at `timestamp` may have come by a state transfer.
+    pub(crate) fn is_copied(&self, timestamp: Timestamp) -> bool {
+        self.markers.lock().copied_through >= Some(timestamp)
+    }
+
     pub(crate) fn has_load_mismatch(&self) -> bool {
         self.markers.lock().has_load_mismatch
     }
@@ -129,6 +156,23 @@ impl Checksums {
 
     pub(crate) fn is_unverified(&self) -> bool {
         self.markers.lock().is_unverified
+    }
+
+    pub(crate) fn is_uncompared(&self) -> bool {
+        self.markers.lock().is_uncompared
+    }
+
+    /// Returns `UNAVAILABLE` if the rows may be wrong, and so must not spread.
+    pub(crate) fn check_transferable(&self) -> Result<()> {
+        let markers = self.markers.lock();
+        let message = if markers.get_state() != ChecksumState::Consistent {
+            "the node's rows differ from another replica's or from the saved ones"
+        } else if markers.is_uncompared {
+            "the node's rows have not been compared with all members' since its upgrade"
+        } else {
+            return Ok(());
+        };
+        Err(Error::unavailable(message))
     }
 
     /// Undoes [`Self::mark_unverified`] after an installation that changed nothing. It blocks.
@@ -146,13 +190,14 @@ impl Checksums {
     fn update_markers<T>(&self, update: impl FnOnce(&mut Markers) -> T) -> T {
         let mut markers = self.markers.lock();
         let result = update(&mut markers);
-        let is_divergent = markers.get_state() == ChecksumState::Divergent;
+        let is_divergent = markers.get_state() == ChecksumState::ChecksumMismatch;
         self.is_divergent.store(is_divergent, Ordering::Relaxed);
         result
     }
 
     fn has_unsaved_markers(&self) -> bool {
-        (self.saved_markers.try_lock())
+        self.saved_markers
+            .try_lock()
             .is_none_or(|saved| saved.as_ref() != Some(&*self.markers.lock()))
     }
 
@@ -167,7 +212,9 @@ impl Checksums {
         let mut saved = self.saved_markers.lock();
         let markers = self.markers.lock().clone();
         *saved = None;
-        (store.get_directory()).map_or(Ok(()), |directory| markers.save(directory))?;
+        store
+            .get_directory()
+            .map_or(Ok(()), |directory| markers.save(directory))?;
         *saved = Some(markers);
         Ok(())
     }
@@ -224,18 +271,35 @@ pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestErr
         Err(create_divergence_error().into())
     } else if !is_admitted {
         Err(RequestError::Recovering)
-    } else if context.required_version.get() >= ClusterVersion::V3 {
-        Ok(Response::ChecksumsWithDetails {
+    } else {
+        Ok(Response::Checksums {
             report: build_report(context),
             is_unverified: markers.is_unverified,
             has_load_mismatch: markers.has_load_mismatch,
             empty_start_id: context.checksums.get_empty_start_id(),
         })
-    } else if !markers.is_unverified {
-        Ok(Response::Checksums(build_report(context)))
-    } else {
-        Err(RequestError::Recovering)
     }
+}
+
+/// Returns whether this node is in a dispute that another voter could settle by replaying the log
+/// from `first_index`. A state transfer would only copy one side's rows.
+pub(crate) fn is_log_needed_for_dispute(context: &Context, first_index: u64) -> bool {
+    let disputes = context.checksums.markers.lock().disputes.clone();
+    if disputes.is_empty() || context.gossip.get_local_report().space_alarm.is_some() {
+        return false;
+    }
+    let positions = BTreeMap::from_iter(context.gossip.list_member_positions());
+    let membership = context.view.borrow().membership.clone();
+    let mut voters = membership.voter_ids();
+    voters.any(|voter| {
+        let position = positions.get(&voter);
+        // The other side needs the log only while it is away, to receive an overwrite.
+        let is_live_opponent =
+            disputes.contains_key(&voter) && position.is_some_and(|position| position.is_live());
+        voter != context.get_replica()
+            && !is_live_opponent
+            && position.is_none_or(|position| position.next_index >= first_index)
+    })
 }
 
 /// Refuses a change of membership to `voters` if all of them are divergent.
@@ -267,7 +331,7 @@ pub(crate) async fn check_remaining_voters(
 fn is_divergence_reported(result: &Result<Response, PeerError>) -> bool {
     match result {
         Err(PeerError::Refused(RequestError::Failed(error))) => error.code == ErrorCode::NotReady,
-        Ok(Response::ChecksumsWithDetails {
+        Ok(Response::Checksums {
             has_load_mismatch, ..
         }) => *has_load_mismatch,
         _ => false,
@@ -294,22 +358,26 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
         tokio::time::sleep(COMPARISON_INTERVAL).await;
         let membership = context.view.borrow().membership.clone();
         let voters = BTreeSet::from_iter(membership.voter_ids());
-        if context.required_version.get() < ClusterVersion::V2 || voters.is_empty() {
+        if voters.is_empty() {
             continue;
         }
-        let requests = (voters.iter()).map(async |&replica| {
+        let requests = voters.iter().map(async |&replica| {
             Some((
                 replica,
                 call_peer(&context, replica, Request::FetchChecksums).await?,
             ))
         });
         let results = Vec::from_iter(join_all(requests).await.into_iter().flatten());
-        let divergent_voters: BTreeSet<_> = (results.iter())
+        let divergent_voters: BTreeSet<_> = results
+            .iter()
             .filter_map(|(replica, result)| is_divergence_reported(result).then_some(*replica))
             .collect();
-        let responses =
-            (results.into_iter()).filter_map(|(replica, result)| Some((replica, result.ok()?)));
+        let responses = results
+            .into_iter()
+            .filter_map(|(replica, result)| Some((replica, result.ok()?)));
         end_obsolete_disputes(&context, &voters).await;
+        let mut incomparable_voters = migration::list_voters_behind_log(&context, &voters).await;
+        incomparable_voters.extend(divergent_voters.iter().chain([&context.get_replica()]));
         let is_admitted = context.get_recovery_cause().is_none();
         // The lock keeps samples of the rows before an installation from verifying the new ones.
         checksums.update_markers(|markers| {
@@ -320,9 +388,15 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
                 if is_admitted {
                     let replica = context.get_replica();
                     votes.samples.insert(replica, own.samples.clone());
-                    (votes.unverified).extend(markers.is_unverified.then_some(replica));
+                    votes
+                        .unverified
+                        .extend(markers.is_unverified.then_some(replica));
                 }
                 let had_load_mismatch = markers.has_load_mismatch;
+                // Any difference becomes a dispute under the same lock.
+                markers.is_uncompared &= voters
+                    .difference(&incomparable_voters)
+                    .any(|&voter| !votes.is_comparable(voter, &own.samples));
                 is_divergence_final = record_comparison(checksums, markers, &votes, own);
                 if had_load_mismatch && !markers.has_load_mismatch {
                     // Peers refuse the current checkpoint if it is the one that had the mismatch.
@@ -339,7 +413,8 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
             spawn_blocking(move || context.checksums.try_save_markers(&context.store))
         });
         // A divergent leader cannot report the results of writes.
-        let handover = (checksums.is_divergent())
+        let handover = checksums
+            .is_divergent()
             .then(|| leadership::hand_over_to_intact_voter(&context, &divergent_voters));
         let _ = tokio::join!(OptionFuture::from(saving), OptionFuture::from(handover));
     }
@@ -357,8 +432,8 @@ async fn call_peer(
     let peer = context.get_peer(replica)?;
     // The call runs to its own timeout, which replaces a dead connection.
     let call = tokio::spawn(async move { peer.call_control(request).await });
-    let response = tokio::time::timeout(COMPARISON_INTERVAL, call).await;
-    response.ok()?.ok()
+    let timeout = context.health.extend_timeout(replica, COMPARISON_INTERVAL);
+    tokio::time::timeout(timeout, call).await.ok()?.ok()
 }
 
 /// Ends the disputes with replicas that have been removed or emptied. An empty one may need this
@@ -367,7 +442,9 @@ async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<Replica
     let disputes = context.checksums.markers.lock().disputes.clone();
     join_all(disputes.into_iter().map(|(replica, dispute)| async move {
         if !voters.contains(&replica) || is_emptied(context, replica, dispute).await {
-            (context.checksums).update_markers(|markers| markers.disputes.remove(&replica));
+            context
+                .checksums
+                .update_markers(|markers| markers.disputes.remove(&replica));
         }
     }))
     .await;
@@ -376,17 +453,16 @@ async fn end_obsolete_disputes(context: &Arc<Context>, voters: &BTreeSet<Replica
 /// Returns whether `replica` is empty, or has started empty since the report that `dispute` records.
 /// A short log proves neither, because damage or an older copy of the directory leaves one too.
 async fn is_emptied(context: &Arc<Context>, replica: ReplicaId, dispute: Dispute) -> bool {
-    let request = match dispute.empty_start_id {
-        Some(_) => Request::DescribeWithDetails,
-        None => Request::Describe,
+    let response = call_peer(context, replica, Request::DescribeWithDetails).await;
+    let Some(Ok(Response::DescriptionWithDetails(description))) = response else {
+        return false;
     };
-    let (node, empty_start_id) = match call_peer(context, replica, request).await {
-        Some(Ok(Response::DescriptionWithDetails(node))) => (node.0, node.1.empty_start_id),
-        Some(Ok(Response::Description(node))) => (node, 0),
-        _ => return false,
-    };
+    let (node, empty_start_id) = (description.0, description.1.empty_start_id);
     let is_empty = !node.has_data && node.report.last_log.is_none();
-    let has_started_empty = empty_start_id != 0 && dispute.empty_start_id != Some(empty_start_id);
+    let has_started_empty = empty_start_id != 0
+        && dispute
+            .empty_start_id
+            .is_some_and(|id| id != empty_start_id);
     node.cluster_id == context.identity.get_cluster_id() && (is_empty || has_started_empty)
 }
 
@@ -398,19 +474,16 @@ fn collect_votes(
     let (mut samples, mut unverified) = (BTreeMap::new(), BTreeSet::new());
     let mut empty_start_ids = BTreeMap::new();
     for (replica, response) in responses {
-        let (report, is_unverified) = match response {
-            Response::Checksums(report) => (report, false),
-            Response::ChecksumsWithDetails {
-                report,
-                is_unverified,
-                empty_start_id,
-                ..
-            } => {
-                empty_start_ids.insert(replica, empty_start_id);
-                (report, is_unverified)
-            }
-            _ => continue,
+        let Response::Checksums {
+            report,
+            is_unverified,
+            empty_start_id,
+            ..
+        } = response
+        else {
+            continue;
         };
+        empty_start_ids.insert(replica, empty_start_id);
         unverified.extend(is_unverified.then_some(replica));
         if report.epoch == epoch {
             samples.insert(replica, report.samples);
@@ -440,7 +513,8 @@ fn record_comparison(
     {
         tracing::error!(timestamp = %sample.timestamp, own = %sample.checksum, %other, "checksum mismatch between replicas, with no majority");
     }
-    (own.samples).retain(|sample| votes.find_majority(sample.timestamp) == Some(sample.checksum));
+    own.samples
+        .retain(|sample| votes.find_majority(sample.timestamp) == Some(sample.checksum));
     if !own.samples.is_empty() && markers.get_state() == ChecksumState::Consistent {
         *checksums.verified.lock() = own;
     }

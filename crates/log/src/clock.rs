@@ -6,14 +6,9 @@
 //!
 //! If some voters' clocks are unknown, any of several known ones can be that median. The time in a
 //! request id then decides between them, for its own entry only.
-//!
-//! An entry gets the time at which a quorum last confirmed its leader, and a new leader starts after
-//! the present time on its peers' clocks. So a deposed leader's uncommitted entries precede its
-//! successor's writes, and a forced recovery of those entries validates no token of a lost write.
-//! Where the clocks do not show that, the leader starts its term with an empty entry at a later time.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 
@@ -23,7 +18,6 @@ use tokio::sync::watch;
 
 use crate::batch::CommandBatch;
 use crate::config::ReplicaId;
-use crate::consensus::LEADER_LEASE;
 use crate::faults::LogFaults;
 use crate::host::read_boot_time;
 
@@ -31,20 +25,11 @@ use crate::host::read_boot_time;
 const MAX_DEVIATION_MS: u64 = 250;
 /// A peer that has been silent for longer may have stopped.
 const MAX_SILENCE_MS: u64 = 3000;
-/// How far a predecessor's unreplicated entries are assumed to lead its replicated ones: twice the
-/// interval of its ticks.
-const MAX_UNREPLICATED_MS: u64 = 2000;
-/// The furthest that the first entries of a term move the window of request ids.
-const MAX_START_LEAD_MS: u64 = 10_000;
 
 /// The local wall clock and estimates of the peers' clocks.
 pub(crate) struct ClusterClock {
     faults: watch::Receiver<LogFaults>,
     peers: Mutex<PeerClocks>,
-    /// The term of the last proposal, and the lowest time for that term in milliseconds.
-    term_floor: Mutex<Option<(u64, u64)>>,
-    /// The last term that this node has started as the leader. Batches wait for the lock in order.
-    pub(crate) started_term: tokio::sync::Mutex<Option<u64>>,
 }
 
 impl ClusterClock {
@@ -52,8 +37,6 @@ impl ClusterClock {
         Self {
             faults,
             peers: Mutex::default(),
-            term_floor: Mutex::default(),
-            started_term: tokio::sync::Mutex::default(),
         }
     }
 
@@ -66,74 +49,26 @@ impl ClusterClock {
     /// Records the clock reading in a message that has just arrived from `peer`.
     pub(crate) fn record_peer(&self, peer: ReplicaId, clock_ms: u64) {
         let boot_ms = read_boot_time().as_millis() as u64;
-        (self.peers.lock()).record_reading(peer, clock_ms, boot_ms, || self.read_local_ms());
+        self.peers
+            .lock()
+            .record_reading(peer, clock_ms, boot_ms, || self.read_local_ms());
     }
 
-    /// Returns the cluster's clock and the latest possible median of the clocks of `voters`, in
-    /// milliseconds, if that is later. A predecessor may have used the later one.
-    pub(crate) fn find_later_median(&self, voters: &[ReplicaId]) -> Option<(u64, u64)> {
-        let (boot_ms, local_ms) = (read_boot_time().as_millis() as u64, self.read_local_ms());
-        let clocks_ms = (self.peers.lock()).estimate_clocks(voters.iter().copied(), boot_ms);
-        let cluster_ms = choose_clock(local_ms, clocks_ms.clone());
-        let median_ms = list_possible_medians(local_ms, clocks_ms, voters.len()).pop()?;
-        (median_ms > cluster_ms + MAX_DEVIATION_MS).then_some((cluster_ms, median_ms))
-    }
-
-    /// Returns the proposal that passes the entries of a predecessor on a later clock, unless the
-    /// cluster's clock does. `applied` is the timestamp of an entry of this term.
-    pub(crate) fn propose_term_start(
-        &self,
-        voters: &[ReplicaId],
-        applied: Timestamp,
-    ) -> Option<Timestamp> {
-        let (cluster_ms, median_ms) = self.find_later_median(voters)?;
-        choose_term_start(cluster_ms, median_ms, applied.to_unix_millis())
-            .map(Timestamp::from_unix_millis)
-    }
-
-    /// Returns the time by which the lease of any predecessor has ended on its own clock.
-    pub(crate) fn propose_lease_end(&self, voters: &[ReplicaId]) -> Timestamp {
-        let (boot_ms, local_ms) = (read_boot_time().as_millis() as u64, self.read_local_ms());
-        let peers = self.peers.lock();
-        let cluster_ms = choose_clock(
-            local_ms,
-            peers.estimate_clocks(voters.iter().copied(), boot_ms),
-        );
-        let latest_ms = peers
-            .find_latest_reading(cluster_ms, boot_ms)
-            .max(cluster_ms);
-        Timestamp::from_unix_millis(latest_ms + LEADER_LEASE.as_millis() as u64)
-    }
-
-    /// Returns the timestamp for the entry of `batch` in `term`. A quorum of `voters` has
-    /// acknowledged a request that this leader sent `confirmation_age` ago.
+    /// Returns the timestamp for the entry of `batch`.
     pub(crate) fn propose_timestamp(
         &self,
-        term: u64,
-        confirmation_age: Duration,
         voters: impl Iterator<Item = ReplicaId>,
         batch: &CommandBatch,
         store: &Store,
     ) -> Timestamp {
         let (boot_ms, local_ms) = (read_boot_time().as_millis() as u64, self.read_local_ms());
         let voters = Vec::from_iter(voters);
-        let peer_clocks_ms = (self.peers.lock()).estimate_clocks(voters.iter().copied(), boot_ms);
+        let peer_clocks_ms = self
+            .peers
+            .lock()
+            .estimate_clocks(voters.iter().copied(), boot_ms);
         let cluster_ms = choose_clock(local_ms, peer_clocks_ms.clone());
-        let floor_ms = match &mut *self.term_floor.lock() {
-            Some((floor_term, floor_ms)) if *floor_term == term => {
-                // The window of request ids must follow clocks that have been set back.
-                if *floor_ms > cluster_ms + 2 * MAX_DEVIATION_MS {
-                    *floor_ms = 0;
-                }
-                *floor_ms
-            }
-            floor => {
-                let latest_ms = self.peers.lock().find_latest_reading(cluster_ms, boot_ms);
-                floor.insert((term, latest_ms + 1)).1
-            }
-        };
-        let confirmed_ms = cluster_ms.saturating_sub(confirmation_age.as_millis() as u64);
-        let proposed = Timestamp::from_unix_millis(confirmed_ms.max(floor_ms));
+        let proposed = Timestamp::from_unix_millis(cluster_ms);
         let mut alternatives_ms = list_possible_medians(local_ms, peer_clocks_ms, voters.len());
         alternatives_ms.retain(|clock_ms| clock_ms.abs_diff(cluster_ms) > MAX_DEVIATION_MS);
         // At version 1, the window of request ids cannot return from a later clock.
@@ -182,20 +117,9 @@ impl PeerClocks {
         }
     }
 
-    /// Returns the latest peer clock at `boot_ms` that a leader could use while another uses
-    /// `cluster_ms`. Readings arrive less often than a leader is confirmed, so they are extrapolated.
-    fn find_latest_reading(&self, cluster_ms: u64, boot_ms: u64) -> u64 {
-        (self
-            .0
-            .values()
-            .map(|&reading| extrapolate_reading(reading, boot_ms)))
-        .filter(|&clock_ms| clock_ms <= cluster_ms + 2 * MAX_DEVIATION_MS)
-        .max()
-        .unwrap_or(0)
-    }
-
     fn estimate_clocks(&self, peers: impl Iterator<Item = ReplicaId>, boot_ms: u64) -> Vec<u64> {
-        (peers.filter_map(|peer| self.0.get(&peer)))
+        peers
+            .filter_map(|peer| self.0.get(&peer))
             .map(|&reading| extrapolate_reading(reading, boot_ms))
             .collect()
     }
@@ -216,17 +140,6 @@ fn choose_clock(local_ms: u64, mut clocks_ms: Vec<u64>) -> u64 {
     } else {
         median_ms
     }
-}
-
-/// See [`ClusterClock::propose_term_start`]. `median_ms` may be a wrong clock, so the result
-/// advances the timestamps by at most [`MAX_UNREPLICATED_MS`] beyond `applied_ms`.
-fn choose_term_start(cluster_ms: u64, median_ms: u64, applied_ms: u64) -> Option<u64> {
-    let start_ms = median_ms.min(applied_ms + MAX_UNREPLICATED_MS);
-    if start_ms > cluster_ms + MAX_START_LEAD_MS {
-        // The store adds a step of the clock to timestamps that lead it.
-        return Some(cluster_ms + MAX_UNREPLICATED_MS);
-    }
-    (start_ms > cluster_ms).then_some(start_ms)
 }
 
 /// Returns in ascending order the clocks that can be a middle one among `voter_count` clocks, of
@@ -254,34 +167,19 @@ fn find_accepting_clock(
     };
     let (accepted_ids, refused_ids): (Vec<_>, Vec<_>) =
         request_ids.iter().partition(|id| is_accepted(id, proposed));
-    (clocks_ms.iter().copied().map(Timestamp::from_unix_millis)).find(|&clock| {
-        refused_ids.iter().any(|id| is_accepted(id, clock))
-            && accepted_ids.iter().all(|id| is_accepted(id, clock))
-    })
+    clocks_ms
+        .iter()
+        .copied()
+        .map(Timestamp::from_unix_millis)
+        .find(|&clock| {
+            refused_ids.iter().any(|id| is_accepted(id, clock))
+                && accepted_ids.iter().all(|id| is_accepted(id, clock))
+        })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_new_leader_starts_after_every_reading_that_is_near_its_clock() {
-        let mut peers = PeerClocks::default();
-        for (peer, clock_ms) in (1..).zip([70_000, 70_200, 999_000]) {
-            peers.record_reading(peer, clock_ms, 0, || 70_000);
-        }
-        assert_eq!(peers.find_latest_reading(70_050, 0), 70_200);
-        // The predecessor's clock has advanced since its last reading.
-        assert_eq!(peers.find_latest_reading(70_150, 100), 70_300);
-    }
-
-    #[test]
-    fn a_term_starts_at_a_later_median_only_within_a_bounded_step() {
-        assert_eq!(choose_term_start(70_000, 71_000, 70_500), Some(71_000));
-        assert_eq!(choose_term_start(70_000, 999_000, 70_500), Some(72_500));
-        assert_eq!(choose_term_start(70_000, 999_000, 998_000), Some(72_000));
-        assert_eq!(choose_term_start(70_000, 999_000, 60_000), None);
-    }
 
     #[test]
     fn a_stopped_peer_counts_only_if_its_clock_was_correct() {

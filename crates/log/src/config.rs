@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidegate_core::{Error, Result};
+use tidegate_core::{ClusterVersion, Error, Result};
 
 /// The number of a replica, unique within its cluster.
 pub type ReplicaId = u32;
@@ -84,23 +85,38 @@ pub struct LogConfig {
     /// A node with no seeds and no stored cluster founds a one-replica cluster. A node with
     /// seeds never founds one by itself.
     pub seed_urls: Vec<String>,
+    /// How long a node whose disk may be an older copy waits for connections from members that
+    /// neither that disk nor the seeds name. A rejoin through a leader does not wait.
+    pub peer_discovery_period: Duration,
     /// Authenticates and encrypts peer traffic. Without it, peer traffic is plain TCP.
     pub cluster_secret: Option<ClusterSecret>,
     /// Bytes of log to keep for replicas that are down. Entries after the newest row checkpoint
     /// are kept regardless. While a live replica lacks older entries, up to 256 MiB plus twice the
     /// checkpoint's size is kept in addition.
     pub retention_bytes: u64,
-    /// The highest rate at which this node downloads a peer's checkpoint.
+    /// The most log to keep in addition for a replica that is down and could still replay it. The
+    /// size of the checkpoint and half of the free disk space limit that too.
+    pub outage_retention_bytes: u64,
+    /// The highest rate at which this node downloads rows in a state transfer.
     pub transfer_bytes_per_second: u64,
     /// Makes the leader send large entries into each zone once, instead of to every follower.
     pub is_zone_relay_enabled: bool,
+    /// The highest version of a cluster that this node founds. Tests of earlier protocols lower it.
+    pub max_founding_version: ClusterVersion,
 }
 
 impl LogConfig {
     /// The default of [`Self::retention_bytes`].
     pub const DEFAULT_RETENTION_BYTES: u64 = 512 << 20;
+    /// The default of [`Self::outage_retention_bytes`]: 12 minutes of 30,000 rows a second at 768
+    /// dimensions, in 1,024 open files.
+    pub const DEFAULT_OUTAGE_RETENTION_BYTES: u64 = 64 << 30;
     /// The default of [`Self::transfer_bytes_per_second`].
     pub const DEFAULT_TRANSFER_BYTES_PER_SECOND: u64 = 256 << 20;
+    /// The default of [`Self::peer_discovery_period`]. A peer closes a silent connection after 3 s,
+    /// and opens another for its next ping, at most 0.5 s later.
+    pub const DEFAULT_PEER_DISCOVERY_PERIOD: Duration =
+        crate::transport::CONTROL_TIMEOUT.saturating_add(Duration::from_secs(1));
 
     /// Returns the default settings for `member`, with no seeds and no secret.
     pub fn new(directory: impl Into<PathBuf>, member: Member) -> Self {
@@ -109,10 +125,13 @@ impl LogConfig {
             flush_record_directory: crate::host::find_memory_directory(),
             member,
             seed_urls: Vec::new(),
+            peer_discovery_period: Self::DEFAULT_PEER_DISCOVERY_PERIOD,
             cluster_secret: None,
             retention_bytes: Self::DEFAULT_RETENTION_BYTES,
+            outage_retention_bytes: Self::DEFAULT_OUTAGE_RETENTION_BYTES,
             transfer_bytes_per_second: Self::DEFAULT_TRANSFER_BYTES_PER_SECOND,
             is_zone_relay_enabled: true,
+            max_founding_version: ClusterVersion::CURRENT,
         }
     }
 

@@ -4,7 +4,7 @@
 //! itself, so Raft sees a recovering replica as one that is down.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -20,7 +20,7 @@ use crate::branch::list_log_epochs;
 use crate::catch_up::CatchUpTarget;
 use crate::context::Context;
 use crate::faults::check_disk_space;
-use crate::history::check_not_diverged;
+use crate::history::check_log_not_forked;
 use crate::markers::Marker;
 use crate::raft_network::NetworkFactory;
 use crate::raft_types::{
@@ -33,12 +33,9 @@ use crate::transport::{NodeDescription, NodeDetails, RequestError, Response};
 use crate::wal::{PeerLog, Wal, WalGuard, WalOptions};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A follower campaigns after the leader's lease, which lasts the maximum, plus a random time in
-/// this range: 1.2 to 2 s after the last message. [`crate::failover`] usually acts earlier.
-const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 200..1000;
-/// Raft accepts writes only while a quorum has acknowledged a message sent this recently, so it
-/// must exceed the round trip. The handshake's timeout allows less than this with a cluster secret.
-pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end);
+/// A follower campaigns after the leader's lease, plus a random time from this part of the lease to
+/// all of it: usually 1.2 to 2 s after the last message. [`crate::failover`] usually acts earlier.
+const MIN_ELECTION_TIMEOUT_DIVISOR: u32 = 5;
 const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
 const WRITE_TEST_BYTES: usize = 1 << 20;
 const SEGMENTS_PER_RETENTION: u64 = 8;
@@ -58,6 +55,7 @@ impl OpenLog {
         is_verifying_all: bool,
         peer_log: Option<PeerLog>,
     ) -> io::Result<Self> {
+        applier.resume_difference()?;
         let segment_bytes = context.config.retention_bytes / SEGMENTS_PER_RETENTION;
         let open_wal = || {
             Wal::open(WalOptions {
@@ -65,7 +63,7 @@ impl OpenLog {
                 segment_bytes: segment_bytes.clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end()),
                 checkpoint: get_checkpoint_state(&context.store)?.last_applied,
                 is_verifying_all,
-                can_discard_entries: context.iter_peer_seeds().next().is_some(),
+                can_discard_entries: !context.list_peer_seeds().is_empty(),
                 is_sole_copy: crate::is_sole_copy(&context.config.directory)?,
                 peer_log,
                 cluster_version: context.required_version.get(),
@@ -98,16 +96,17 @@ impl OpenLog {
         Ok(Self { wal, guard })
     }
 
-    /// Opens the log after a failure, verifying every entry.
+    /// Opens the log again in a running node.
     pub(crate) async fn reopen(
         context: &Arc<Context>,
         applier: &Arc<Applier>,
+        is_verifying_all: bool,
         peer_log: Option<PeerLog>,
     ) -> io::Result<Self> {
         let (context, applier) = (context.clone(), applier.clone());
         let reopen = move || {
             check_is_writable(&context)?;
-            Self::open(&context, &applier, true, peer_log)
+            Self::open(&context, &applier, is_verifying_all, peer_log)
         };
         crate::host::spawn_blocking(reopen).await?
     }
@@ -130,21 +129,23 @@ pub(crate) struct Consensus {
     pub(crate) has_stored_fence: watch::Sender<bool>,
     pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
     pub(crate) restart_requested: Notify,
-    /// The highest epoch that this node accepts from an earlier release; see [`crate::branch`].
-    pub(crate) serving_epoch: AtomicU32,
+    pub(crate) lease: Duration,
 }
 
 impl Consensus {
-    /// Applies the entries that are known to be committed, and starts Raft as a recovering node.
+    /// Applies the entries that are known to be committed, and starts Raft. Without the `rejoin` of
+    /// an earlier instance, the node is recovering.
     pub(crate) async fn start(
         context: &Arc<Context>,
         applier: Arc<Applier>,
         wal: Wal,
+        lease: Duration,
+        rejoin: Option<Rejoin>,
     ) -> io::Result<Self> {
         let config = openraft::Config {
             heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
-            election_timeout_min: ELECTION_TIMEOUT_MS.start,
-            election_timeout_max: ELECTION_TIMEOUT_MS.end,
+            election_timeout_min: (lease / MIN_ELECTION_TIMEOUT_DIVISOR).as_millis() as u64,
+            election_timeout_max: lease.as_millis() as u64,
             enable_pre_vote: Some(true),
             // Admission enables elections.
             enable_elect: false,
@@ -160,7 +161,11 @@ impl Consensus {
             state_machine_channel_size: Some(1 << 20),
             ..Default::default()
         };
-        let rejoin = Arc::new(Mutex::new(Rejoin::new(context.get_replica())));
+        let has_stored_fence = watch::Sender::new(rejoin.is_some());
+        let rejoin = rejoin.unwrap_or_else(|| Rejoin::new(context.get_replica()));
+        let rejoin = Arc::new(Mutex::new(rejoin));
+        wal.enable_prefetch(&context.store);
+        wal.record_receipts(&context.receipt_times);
         let raft = Raft::new(
             context.get_replica(),
             Arc::new(config.validate().map_err(io::Error::other)?),
@@ -173,10 +178,10 @@ impl Consensus {
             wal,
             applier,
             rejoin,
-            has_stored_fence: watch::Sender::new(false),
+            has_stored_fence,
             catch_up_target: watch::Sender::new(None),
             restart_requested: Notify::new(),
-            serving_epoch: AtomicU32::new(0),
+            lease,
         })
     }
 
@@ -216,7 +221,7 @@ impl Consensus {
             )
         });
         let state = state.await.map_err(|_| RequestError::Recovering)?;
-        let (committed, (report, membership, committed_membership)) = check_not_diverged(context)
+        let (committed, (report, membership, committed_membership)) = check_log_not_forked(context)
             .map(|()| (committed, state))
             .unwrap_or_default();
         let description = NodeDescription {
@@ -230,14 +235,16 @@ impl Consensus {
         let details = NodeDetails {
             committed,
             committed_membership,
-            seed_urls: context.config.seed_urls.clone(),
+            seed_urls: context.seed_urls.borrow().clone(),
             has_unknown_removals: context.has_unknown_removals.load(Ordering::Acquire),
             member_history: context.member_history.borrow().clone(),
             log_epochs: list_log_epochs(context),
-            is_diverged: check_not_diverged(context).is_err(),
+            is_log_forked: check_log_not_forked(context).is_err(),
             // Admission removes the marker, so an admitted node answers without disk access.
             has_missing_entries: context.get_recovery_cause().is_some()
-                && (Marker::MissingEntries.is_present(&context.config.directory)).unwrap_or(true),
+                && Marker::MissingEntries
+                    .is_present(&context.config.directory)
+                    .unwrap_or(true),
             empty_start_id: context.checksums.get_empty_start_id(),
         };
         Ok((description, details))
@@ -287,7 +294,9 @@ impl Consensus {
                 let metrics = metrics.borrow_watched();
                 (metrics.last_applied, metrics.local_committed)
             };
-            let unapplied_bytes = (self.wal.count_bytes_after(applied))
+            let unapplied_bytes = self
+                .wal
+                .count_bytes_after(applied)
                 .saturating_sub(self.wal.count_bytes_after(committed));
             if unapplied_bytes <= MAX_UNAPPLIED_BYTES || metrics.changed().await.is_err() {
                 return;
@@ -311,8 +320,9 @@ impl Consensus {
             return Ok(grant);
         }
         // Raft ignores the lease of a leader that has authorized the election.
-        request.leadership_transfer_from =
-            (request.leadership_transfer_from).or(detector.get_suspected_vote());
+        request.leadership_transfer_from = request
+            .leadership_transfer_from
+            .or(detector.get_suspected_vote());
         let response = match is_pre_vote {
             true => self.raft.pre_vote(request).await,
             false => self.raft.vote(request).await,
@@ -328,7 +338,7 @@ pub(crate) fn check_vote(
     rejoin: &Mutex<Rejoin>,
     request: &VoteRequest,
 ) -> Result<Option<VoteResponse>, RequestError> {
-    check_not_diverged(context)?;
+    check_log_not_forked(context)?;
     let last_log = request.last_log_id.map(to_position);
     match rejoin
         .lock()

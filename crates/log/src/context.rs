@@ -1,6 +1,6 @@
 //! The state that the log's tasks and its public handle share for the life of the node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -15,7 +15,8 @@ use tidegate_core::BuildVersion;
 use tidegate_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::batch::Pacer;
+use crate::arrival::{ArrivalClock, LocalClock, ReceiptTimes, WriteHistory};
+use crate::callers::Callers;
 use crate::checksums::Checksums;
 use crate::clock::ClusterClock;
 use crate::config::{LogConfig, ReplicaId};
@@ -28,6 +29,7 @@ use crate::health::HealthMonitor;
 use crate::identity::Identity;
 use crate::markers::Marker;
 use crate::member_history::MemberHistory;
+use crate::pacer::Pacer;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{RecordId, get_epoch, get_first_term};
@@ -35,7 +37,7 @@ use crate::replication::{FragmentStore, ReplicationRouter};
 use crate::required_version::RequiredVersion;
 use crate::service;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
-use crate::transfer::CheckpointLeases;
+use crate::transfer::{CheckpointLeases, Leases};
 use crate::transport::{
     Connection, Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response, Runtimes,
 };
@@ -45,10 +47,11 @@ use crate::wal::RecordFile;
 /// How long a replaced leader may still deliver the results of what it has committed.
 const LEADER_LOSS_GRACE: Duration = Duration::from_millis(100);
 
-const MAX_CALLER_COUNT: usize = 16;
-
 pub(crate) struct Context {
     pub(crate) config: LogConfig,
+    /// Replaces those of `config`. Only [`crate::seeds::apply_requested_seeds`] changes them.
+    pub(crate) seed_urls: watch::Sender<Vec<String>>,
+    pub(crate) requested_seed_urls: watch::Sender<Vec<String>>,
     pub(crate) store: Arc<Store>,
     pub(crate) tls: Option<PeerTls>,
     pub(crate) faults: watch::Sender<LogFaults>,
@@ -61,12 +64,19 @@ pub(crate) struct Context {
     pub(crate) member_history: watch::Sender<MemberHistory>,
     /// Whether [`Marker::UnknownRemovals`] is present.
     pub(crate) has_unknown_removals: AtomicBool,
+    pub(crate) has_quota_error: AtomicBool,
     pub(crate) gossip: Gossip,
     pub(crate) freshness: Freshness,
     pub(crate) checksums: Checksums,
     pub(crate) queue: CommandQueue,
+    pub(crate) arrival_clock: ArrivalClock,
+    pub(crate) local_clock: LocalClock,
+    pub(crate) receipt_times: Arc<ReceiptTimes>,
+    pub(crate) write_history: Mutex<WriteHistory>,
     /// One permit for each batch that may be in flight.
     pub(crate) batch_permits: Arc<Semaphore>,
+    /// Keeps the order of the batches that wait for the start of this leader's term.
+    pub(crate) term_start_lock: tokio::sync::Mutex<()>,
     pub(crate) peers: PeerPool,
     /// Set before any task starts.
     pub(crate) runtimes: OnceLock<Runtimes>,
@@ -86,11 +96,13 @@ pub(crate) struct Context {
     /// Signals that this follower has flushed entries and is about to acknowledge them.
     pub(crate) entries_flushed: Notify,
     pub(crate) checkpoint_leases: CheckpointLeases,
+    pub(crate) leases: Leases,
+    /// Held while the download is applied or removed.
+    pub(crate) download_lock: Mutex<()>,
     /// Attempts to catch up from each source since the last success from it.
     pub(crate) source_attempts: Mutex<BTreeMap<ReplicaId, u32>>,
     pub(crate) transfer_progress: Mutex<Option<TransferProgress>>,
-    /// The URLs of the nodes that connected most recently, oldest first.
-    caller_urls: Mutex<VecDeque<String>>,
+    pub(crate) callers: Mutex<Callers>,
     recovery_cause: Mutex<Option<RecoveryCause>>,
 }
 
@@ -100,17 +112,21 @@ impl Context {
         store: Arc<Store>,
         required_version: RequiredVersion,
     ) -> io::Result<Self> {
-        (config.validate()).map_err(|e| io::Error::new(io::ErrorKind::InvalidInput, e.message))?;
+        config
+            .validate()
+            .map_err(|e| io::Error::new(io::ErrorKind::InvalidInput, e.message))?;
         let tls = config.cluster_secret.as_ref().map(PeerTls::new).transpose();
         let faults = watch::Sender::default();
         let view = watch::Sender::default();
         required_version.raise(store.get_cluster_version())?;
-        let recovery_cause = match Marker::Diverged.is_present(&config.directory)? {
-            true => RecoveryCause::Diverged,
+        let recovery_cause = match Marker::LogForked.is_present(&config.directory)? {
+            true => RecoveryCause::LogForked,
             false => RecoveryCause::Starting,
         };
         Ok(Self {
             required_version,
+            seed_urls: watch::Sender::new(config.seed_urls.clone()),
+            requested_seed_urls: watch::Sender::new(config.seed_urls.clone()),
             peer_builds: Mutex::default(),
             store,
             tls: tls.map_err(io::Error::other)?,
@@ -123,10 +139,16 @@ impl Context {
             has_unknown_removals: Marker::UnknownRemovals
                 .is_present(&config.directory)?
                 .into(),
+            has_quota_error: AtomicBool::new(false),
             freshness: Freshness::default(),
             checksums: Checksums::default(),
             queue: CommandQueue::default(),
+            arrival_clock: ArrivalClock::default(),
+            local_clock: LocalClock::new(config.member.replica),
+            receipt_times: Arc::default(),
+            write_history: Mutex::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
+            term_start_lock: tokio::sync::Mutex::default(),
             peers: PeerPool::default(),
             runtimes: OnceLock::new(),
             health: HealthMonitor::default(),
@@ -141,9 +163,11 @@ impl Context {
             pacer: Pacer::default(),
             entries_flushed: Notify::new(),
             checkpoint_leases: CheckpointLeases::default(),
+            leases: Leases::default(),
+            download_lock: Mutex::default(),
             source_attempts: Mutex::default(),
             transfer_progress: Mutex::new(None),
-            caller_urls: Mutex::default(),
+            callers: Mutex::default(),
             recovery_cause: Mutex::new(Some(recovery_cause)),
             config,
             faults,
@@ -160,8 +184,10 @@ impl Context {
     }
 
     /// Returns the seeds other than this node.
-    pub(crate) fn iter_peer_seeds(&self) -> impl Iterator<Item = &String> {
-        (self.config.seed_urls.iter()).filter(|url| **url != self.config.member.url)
+    pub(crate) fn list_peer_seeds(&self) -> Vec<String> {
+        let mut urls = self.seed_urls.borrow().clone();
+        urls.retain(|url| *url != self.config.member.url);
+        urls
     }
 
     pub(crate) fn merge_member_history(&self, other: &MemberHistory) {
@@ -178,17 +204,8 @@ impl Context {
         crate::host::spawn_blocking(move || change(&directory)).await?
     }
 
-    pub(crate) fn record_caller(&self, url: String) {
-        let mut caller_urls = self.caller_urls.lock();
-        caller_urls.retain(|caller_url| *caller_url != url);
-        if caller_urls.len() == MAX_CALLER_COUNT {
-            caller_urls.pop_front();
-        }
-        caller_urls.push_back(url);
-    }
-
     pub(crate) fn list_caller_urls(&self) -> Vec<String> {
-        self.caller_urls.lock().iter().cloned().collect()
+        self.callers.lock().list_recent_urls()
     }
 
     pub(crate) fn get_peer(self: &Arc<Self>, replica: ReplicaId) -> Option<Peer> {
@@ -213,18 +230,26 @@ impl Context {
     /// Sets the cause, unless the node has diverged, which is permanent.
     pub(crate) fn set_recovery_cause(&self, cause: Option<RecoveryCause>) {
         let mut current = self.recovery_cause.lock();
-        if *current == cause || *current == Some(RecoveryCause::Diverged) {
+        if *current == cause || *current == Some(RecoveryCause::LogForked) {
             return;
         }
         match &cause {
             None => tracing::info!("rejoined the cluster"),
-            Some(cause @ (RecoveryCause::StorageFailure(_) | RecoveryCause::Diverged)) => {
+            Some(cause @ (RecoveryCause::StorageFailure(_) | RecoveryCause::LogForked)) => {
                 tracing::error!(%cause, "not voting");
             }
             Some(cause) => tracing::debug!(%cause, "not voting"),
         }
-        self.gossip.set_is_voter(cause.is_none());
         *current = cause;
+        drop(current);
+        self.publish_is_voter();
+    }
+
+    /// Tells the peers whether this node counts toward elections and commits.
+    pub(crate) fn publish_is_voter(&self) {
+        let cause = self.recovery_cause.lock();
+        self.gossip
+            .set_is_voter(cause.is_none() && !self.health.is_disk_stalled());
     }
 
     pub(crate) async fn wait_for_leader(&self) -> ReplicaId {
@@ -288,6 +313,7 @@ impl Context {
             self.get_recovery_cause()
                 .or(match is_listed(&view.membership, &self.config.member) {
                     false => Some(RecoveryCause::NotMember),
+                    true if self.health.is_disk_stalled() => Some(RecoveryCause::DiskStalled),
                     true if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
                     true => None,
                 });
@@ -298,6 +324,7 @@ impl Context {
             term: 0,
             is_voter: recovery_cause.is_none(),
             recovery_cause,
+            round_trips: self.health.list_round_trips(),
             transfer: self.transfer_progress.lock().clone(),
             unapplied_entry_count: 0,
             log_bytes: 0,
@@ -309,7 +336,9 @@ impl Context {
             let metrics = consensus.raft.metrics();
             let metrics = metrics.borrow_watched();
             status.term = metrics.current_term - get_first_term(get_epoch(metrics.current_term));
-            status.unapplied_entry_count = (metrics.cluster_committed.next_index())
+            status.unapplied_entry_count = metrics
+                .cluster_committed
+                .next_index()
                 .saturating_sub(metrics.last_applied.next_index());
         }
         status

@@ -4,7 +4,7 @@
 //! it if the ping fails. While it does, it ignores the leader's lease and asks for pre-votes. A
 //! suspecting voter grants them only to the best candidate that it has seen, and a campaign needs a
 //! quorum of them. So a minority cannot depose a leader, and votes rarely split. No guarantee
-//! depends on the lease. See `journal/fast-failover.md`.
+//! depends on the lease. See `journal/decisions/log/fast-failover.md`.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::config::{ReplicaId, format_node_id};
-use crate::consensus::{Consensus, HEARTBEAT_INTERVAL, LEADER_LEASE, check_vote};
+use crate::consensus::{Consensus, HEARTBEAT_INTERVAL, check_vote};
 use crate::context::Context;
 use crate::health::ping_peer;
 use crate::raft_types::{LogId, Vote, VoteRequest, VoteResponse};
@@ -65,7 +65,12 @@ impl FailureDetector {
     }
 
     pub(crate) fn record_closed_connection(&self, peer: ReplicaId) {
-        if (self.leader.lock().as_ref()).is_some_and(|leader| leader.replica == peer) {
+        if self
+            .leader
+            .lock()
+            .as_ref()
+            .is_some_and(|leader| leader.replica == peer)
+        {
             self.connection_closed.notify_one();
         }
     }
@@ -98,7 +103,10 @@ impl FailureDetector {
     }
 
     fn get_contact_time(&self) -> Instant {
-        (self.leader.lock().as_ref()).map_or_else(Instant::now, |leader| leader.contacted_at)
+        self.leader
+            .lock()
+            .as_ref()
+            .map_or_else(Instant::now, |leader| leader.contacted_at)
     }
 
     fn set_leader(&self, replica: Option<ReplicaId>) {
@@ -132,7 +140,7 @@ pub(crate) async fn run_failure_detector(context: &Arc<Context>, consensus: &Con
                 .wait_for_view(|view| view.leader != Some(leader))
                 .await;
             // The view forgets a silent leader before its lease ends, which only a suspicion overrides.
-            timeout(LEADER_LEASE, context.wait_for_leader()).await
+            timeout(consensus.lease, context.wait_for_leader()).await
         };
         tokio::select! {
             biased;
@@ -151,6 +159,8 @@ async fn watch_leader(context: &Arc<Context>, consensus: &Consensus, leader: Rep
         tokio::select! {
             biased;
             () = detector.connection_closed.notified() => {}
+            // Replacing the timer while the thread is awake saves a wake-up for each entry.
+            () = context.entries_flushed.notified() => continue,
             () = sleep_until(contacted_at + message_interval + PING_DELAY) => {
                 if detector.get_contact_time() > contacted_at {
                     continue;
@@ -163,7 +173,7 @@ async fn watch_leader(context: &Arc<Context>, consensus: &Consensus, leader: Rep
         let suspicion_ended = detector.suspicion_ended.notified();
         detector.start_suspicion(consensus.raft.metrics().borrow_watched().vote);
         let campaign = async {
-            timeout(LEADER_LEASE, run_campaign(context, consensus))
+            timeout(consensus.lease, run_campaign(context, consensus))
                 .await
                 .ok();
             std::future::pending().await
@@ -183,7 +193,10 @@ async fn is_leader_alive(context: &Arc<Context>, leader: ReplicaId, min_timeout:
     // A task of its own records a late answer too, which lengthens the next timeout.
     let ping = tokio::spawn(ping_peer(context.clone(), leader, sent_at));
     match timeout(ping_timeout, ping).await {
-        Ok(health) => (health.ok().flatten()).is_some_and(|health| health.leader == Some(leader)),
+        Ok(health) => health
+            .ok()
+            .flatten()
+            .is_some_and(|health| health.leader == Some(leader)),
         Err(_) => context.detector.get_contact_time() > sent_at,
     }
 }
@@ -206,7 +219,10 @@ async fn run_campaign(context: &Arc<Context>, consensus: &Consensus) -> Option<(
         return None;
     }
     detector.grant_pre_vote(&request, last_log_id)?;
-    let voters = (view.membership.voter_ids()).filter(|&voter| voter != replica && voter != leader);
+    let voters = view
+        .membership
+        .voter_ids()
+        .filter(|&voter| voter != replica && voter != leader);
     let mut grants =
         FuturesUnordered::from_iter(voters.map(|voter| wait_for_grant(context, voter, &request)));
     for _ in 1..view.get_quorum_size() {
@@ -238,6 +254,8 @@ async fn wait_for_grant(
             Ok(_) => sleep(PRE_VOTE_RETRY_INTERVAL).await,
             Err(_) => sleep(MIN_PING_TIMEOUT).await,
         }
-        (context.detector).grant_pre_vote(request, request.last_log_id)?;
+        context
+            .detector
+            .grant_pre_vote(request, request.last_log_id)?;
     }
 }

@@ -25,6 +25,8 @@ pub struct LogFaults {
     pub clock_offset_ms: i64,
     /// Makes every write to the log fail with `ENOSPC`.
     pub is_disk_full: bool,
+    /// Blocks every flush of the log.
+    pub is_disk_stalled: bool,
 }
 
 /// Fails as a full disk would if the log's or the row store's fault covers `path`.

@@ -8,7 +8,7 @@ use openraft::{LinearizerOption, LogIdOptionExt};
 use crate::config::ReplicaId;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::{check_not_diverged, get_log_epoch, send_history_request};
+use crate::history::{check_log_not_forked, get_log_epoch};
 use crate::raft_types::{Vote, to_position};
 use crate::transport::{NodeDescription, NodeDetails, Peer, Request, RequestError};
 use crate::view::is_listed;
@@ -19,16 +19,15 @@ type DetailedDescription = (NodeDescription, NodeDetails);
 /// committed. Raft never allows that, so only a later epoch may.
 pub(crate) fn has_forked(
     node: &NodeDescription,
-    details: Option<&NodeDetails>,
+    details: &NodeDetails,
     reference: &DetailedDescription,
 ) -> bool {
     let index = reference.1.committed_membership.log_id().index();
-    let committed_index = details.and_then(|details| Some(details.committed?.index));
+    let committed_index = details.committed.map(|position| position.index);
     let has_passed_membership = node.membership.log_id().index() < index
         && (node.report.last_log > reference.0.report.last_log || committed_index >= index)
         && get_log_epoch(node) <= get_log_epoch(&reference.0);
-    has_passed_membership
-        || details.is_some_and(|details| has_conflicting_membership(node, details, reference))
+    has_passed_membership || has_conflicting_membership(node, details, reference)
 }
 
 /// Returns whether `node` and `reference` have each committed a membership that the other never had.
@@ -41,8 +40,12 @@ pub(crate) fn has_conflicting_membership(
         .map(|(first, second)| (&first.member_history, &second.committed_membership));
     // A history can have gaps, so the absence of a membership proves nothing by itself.
     get_log_epoch(node) == get_log_epoch(reference)
-        && (pairs.iter()).all(|(history, membership)| !history.contains_membership(membership))
-        && (pairs.iter()).any(|(history, membership)| history.covers_index_of(membership))
+        && pairs
+            .iter()
+            .all(|(history, membership)| !history.contains_membership(membership))
+        && pairs
+            .iter()
+            .any(|(history, membership)| history.covers_index_of(membership))
 }
 
 /// Returns whether `node` lacks the membership that `reference` has committed in the same epoch.
@@ -56,7 +59,7 @@ pub(crate) fn lacks_membership(node: &NodeDescription, reference: &DetailedDescr
 pub(crate) fn find_report_url(
     url: &str,
     node: &NodeDescription,
-    details: Option<&NodeDetails>,
+    details: &NodeDetails,
     own: &DetailedDescription,
 ) -> Option<String> {
     if has_forked(node, details, own) {
@@ -68,13 +71,15 @@ pub(crate) fn find_report_url(
 
 pub(crate) async fn report_fork(peer: Peer, own: DetailedDescription) {
     // Each description of the peer repeats the report.
-    let _ = send_history_request(&peer, Request::ReportFork(own.into())).await;
+    let _ = peer.call_control(Request::ReportFork(own.into())).await;
 }
 
 /// Returns whether `own`, rather than `sender`, stops for their conflicting memberships.
 fn must_stop_for_conflict((own, details): &DetailedDescription, sender: &NodeDetails) -> bool {
     let knows_members = |first: &NodeDetails, second: &NodeDetails| {
-        (first.member_history).contains_members(&second.committed_membership, None)
+        first
+            .member_history
+            .contains_members(&second.committed_membership, None)
     };
     match (
         knows_members(sender, details),
@@ -95,7 +100,7 @@ impl Consensus {
         context: &Arc<Context>,
         sender: &DetailedDescription,
     ) -> Result<(), RequestError> {
-        check_not_diverged(context)?;
+        check_log_not_forked(context)?;
         let description = self.describe(context).await?;
         let (own, details) = &description;
         if has_conflicting_membership(own, details, sender) {
@@ -108,13 +113,18 @@ impl Consensus {
             2 * own.report.voters.len() < sender.1.committed_membership.voter_ids().count();
         let change = sender.1.committed_membership.log_id().map(to_position);
         let has_committed_conflict =
-            (details.committed.zip(change)).is_some_and(|(committed, change)| {
-                committed > change || committed.index >= change.index
-            });
-        let is_predecessor =
-            (sender.1.member_history).contains_members(&own.membership, *own.membership.log_id());
+            details
+                .committed
+                .zip(change)
+                .is_some_and(|(committed, change)| {
+                    committed > change || committed.index >= change.index
+                });
+        let is_predecessor = sender
+            .1
+            .member_history
+            .contains_members(&own.membership, *own.membership.log_id());
         if (is_minority || (is_predecessor && has_committed_conflict))
-            && has_forked(own, Some(details), sender)
+            && has_forked(own, details, sender)
         {
             return self.record_divergence(context).await;
         }
@@ -146,7 +156,7 @@ impl Consensus {
                     leader: replica,
                     term: own.report.term,
                 };
-                tokio::spawn(async move { send_history_request(&peer, request).await });
+                tokio::spawn(async move { peer.call_control(request).await });
             }
         }
         self.record_divergence(context).await
@@ -159,7 +169,7 @@ impl Consensus {
         leader: ReplicaId,
         term: u64,
     ) -> Result<(), RequestError> {
-        check_not_diverged(context)?;
+        check_log_not_forked(context)?;
         let last_log = self.wal.get_last_log_id().map(to_position);
         if self.wal.get_vote() == Some(Vote::new_committed(term, leader))
             && last_log.is_some_and(|last| last.term == term)

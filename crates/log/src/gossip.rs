@@ -38,6 +38,47 @@ struct StoredReport {
     report: NodeReport,
     /// On the local boot clock.
     sent_at: Duration,
+    /// From a peer's last report that had a `next_index`.
+    position: Option<MemberPosition>,
+}
+
+/// How far the log of another member reached.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberPosition {
+    /// The first entry that the member lacked.
+    pub(crate) next_index: u64,
+    /// Whether it needed a checkpoint, and has not come within the log retention since.
+    pub(crate) is_in_transfer: bool,
+    /// On the local boot clock.
+    reported_at: Duration,
+    /// The sum of its earlier silences in this transfer, so that a crash loop cannot hold the log forever.
+    silent_time: Duration,
+}
+
+impl MemberPosition {
+    fn new(next_index: u64, reported_at: Duration, previous: Option<Self>) -> Self {
+        let transfer = previous.filter(|previous| previous.is_in_transfer);
+        Self {
+            next_index,
+            is_in_transfer: transfer.is_some(),
+            reported_at,
+            silent_time: transfer.map_or(Duration::ZERO, |previous| {
+                previous.sum_silences(reported_at)
+            }),
+        }
+    }
+
+    fn sum_silences(self, now: Duration) -> Duration {
+        self.silent_time + now.saturating_sub(self.reported_at + MAX_LIVE_REPORT_AGE)
+    }
+
+    pub(crate) fn is_live(self) -> bool {
+        read_boot_time() < self.reported_at + MAX_LIVE_REPORT_AGE
+    }
+
+    pub(crate) fn may_resume_transfer(self, max_silence: Duration) -> bool {
+        self.is_in_transfer && self.sum_silences(read_boot_time()) < max_silence
+    }
 }
 
 pub(crate) struct Gossip {
@@ -83,18 +124,32 @@ impl Gossip {
             .next_index = next_index;
     }
 
-    /// Returns the first entry that any other live member lacks and has space for.
-    pub(crate) fn find_first_needed_index(&self) -> Option<u64> {
-        let items = self.collect_items(|replica| replica != self.replica);
+    /// Returns the last known positions of the other members that have space for more entries.
+    pub(crate) fn list_member_positions(&self) -> Vec<(ReplicaId, MemberPosition)> {
+        let reports = self.reports.lock().clone();
+        let has_local_alarm = reports[&self.replica].report.space_alarm.is_some();
         let view = self.view.borrow();
-        (items.iter())
-            .filter(|item| {
-                item.age < MAX_LIVE_REPORT_AGE && view.get_member(item.replica).is_some()
-            })
-            .filter(|item| {
-                item.report.space_alarm.is_none() || self.get_local_report().space_alarm.is_some()
-            })
-            .filter_map(|item| item.next_index)
+        reports
+            .into_iter()
+            .filter(|(replica, _)| view.get_member(*replica).is_some())
+            .filter(|(_, stored)| stored.report.space_alarm.is_none() || has_local_alarm)
+            .filter_map(|(replica, stored)| Some((replica, stored.position?)))
+            .collect()
+    }
+
+    pub(crate) fn set_is_in_transfer(&self, replica: ReplicaId, is_in_transfer: bool) {
+        if let Some(position) = &mut self.reports.lock().entry(replica).or_default().position {
+            position.is_in_transfer = is_in_transfer;
+        }
+    }
+
+    /// Returns the first entry that a live member lacks, or one in a state transfer that has been
+    /// silent for less than `max_silence` in total.
+    pub(crate) fn find_first_needed_index(&self, max_silence: Duration) -> Option<u64> {
+        self.list_member_positions()
+            .into_iter()
+            .filter(|(_, position)| position.is_live() || position.may_resume_transfer(max_silence))
+            .map(|(_, position)| position.next_index)
             .min()
     }
 
@@ -183,11 +238,15 @@ impl Gossip {
             let stored = reports.entry(item.replica).or_default();
             let sent_at = now.saturating_sub(item.age);
             if sent_at >= stored.sent_at {
+                let position = item
+                    .next_index
+                    .map(|index| MemberPosition::new(index, sent_at, stored.position));
                 *stored = StoredReport {
                     is_voter: item.is_voter,
                     next_index: item.next_index,
                     report: item.report,
                     sent_at,
+                    position: position.or(stored.position),
                 };
             }
         }
@@ -215,11 +274,37 @@ impl Gossip {
     fn update_overload(&self) {
         let items = self.collect_items(|_| true);
         let view = self.view.borrow();
-        let behind_count = (items.iter())
+        let behind_count = items
+            .iter()
             .filter(|item| item.report.is_index_behind && item.age < MAX_LIVE_REPORT_AGE)
             .filter(|item| view.is_voter(item.replica))
             .count();
         let is_overloaded = behind_count > view.membership.voter_ids().count() / 2;
-        (self.are_most_indexes_behind).store(is_overloaded, Ordering::Relaxed);
+        self.are_most_indexes_behind
+            .store(is_overloaded, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_silences_of_one_transfer_add_up() {
+        let mut position = None;
+        for (seconds, is_in_transfer, expected_seconds) in [
+            (100, true, 0),
+            (101, true, 0),
+            (111, true, 8),
+            (121, false, 16),
+            (200, true, 0),
+        ] {
+            let current = MemberPosition::new(0, Duration::from_secs(seconds), position);
+            assert_eq!(current.silent_time.as_secs(), expected_seconds);
+            position = Some(MemberPosition {
+                is_in_transfer,
+                ..current
+            });
+        }
     }
 }

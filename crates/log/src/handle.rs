@@ -2,22 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::{
-    BuildVersion, ClusterIdentity, ClusterVersion, Command, Error, Result, Timestamp,
+    BuildVersion, ClusterIdentity, ClusterTerm, ClusterVersion, Command, Error, Result, Timestamp,
 };
-use tidegate_store::StoreWriter;
+use tidegate_store::{RequestState, StoreWriter};
 use tokio::sync::oneshot::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
+use crate::arrival::{Arrival, ArrivalClock};
 use crate::batch::{BatchPart, CommandBatch};
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
 use crate::faults::LogFaults;
-use crate::history::check_not_diverged;
+use crate::history::check_log_not_forked;
 use crate::identity::EpochStart;
 use crate::queue::{MAX_COMMAND_BYTES, Waiter};
 use crate::required_version::RequiredVersion;
@@ -93,20 +95,38 @@ impl ReplicatedLog {
         command: Bytes,
         deadline: Instant,
     ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
+        self.submit_write(command, None, deadline)
+    }
+
+    /// Like [`Self::submit`]. With an `arrival`, the result is `UNAVAILABLE` if a fault delays the
+    /// command past a conflicting one, and dropping the future withdraws it while it is queued.
+    pub fn submit_write(
+        &self,
+        command: Bytes,
+        arrival: Option<Arrival>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
+        let arrivals = Vec::from_iter(arrival.map(|arrival| (0, arrival)));
         let receiver = self
             .check_commands(command.len(), [&command[..]])
             .and_then(|()| {
-                (self.context.queue).push(BatchPart::Command(command), deadline, Waiter::Local)
+                self.context.queue.push(
+                    BatchPart::Command(command),
+                    arrivals,
+                    deadline,
+                    Waiter::Local,
+                )
             });
         async move { receiver?.await.map_err(make_stopped_error)? }
     }
 
     /// Like [`Self::submit`] for several commands, with one queue operation and one completion.
     /// It returns their results in order; the outer error applies to all of them. Each command must
-    /// come from [`tidegate_core::Command::encode`].
+    /// come from [`tidegate_core::Command::encode`]. `arrivals` are by ascending index in `batch`.
     pub fn submit_batch(
         &self,
         batch: CommandBatch,
+        arrivals: Vec<(usize, Arrival)>,
         deadline: Instant,
     ) -> impl Future<Output = Result<Vec<Result<CommandOutcome>>>> + Send + use<> {
         let receiver = (batch.get_command_count() > 0).then(|| {
@@ -116,7 +136,12 @@ impl ReplicatedLog {
                 .iter()
                 .take_while(|_| is_upgrading || cfg!(debug_assertions));
             self.check_commands(batch.get_size(), commands)?;
-            (self.context.queue).push(BatchPart::Batch(batch), deadline, Waiter::LocalBatch)
+            self.context.queue.push(
+                BatchPart::Batch(batch),
+                arrivals,
+                deadline,
+                Waiter::LocalBatch,
+            )
         });
         async move {
             match receiver {
@@ -124,6 +149,16 @@ impl ReplicatedLog {
                 None => Ok(Vec::new()),
             }
         }
+    }
+
+    /// Returns the rate at which this replica has applied commands, over about 50 ms.
+    pub fn get_commands_per_second(&self) -> f64 {
+        self.context.pacer.get_commands_per_second()
+    }
+
+    /// Returns the clock that creates the arrivals of this node's writes.
+    pub fn get_arrival_clock(&self) -> &ArrivalClock {
+        &self.context.arrival_clock
     }
 
     fn check_commands<'a>(
@@ -136,7 +171,8 @@ impl ReplicatedLog {
                 "the write encodes to {size_bytes} bytes; the limit is {MAX_COMMAND_BYTES}"
             )));
         }
-        (commands.into_iter())
+        commands
+            .into_iter()
             .try_for_each(|command| version::check_command_version(&self.context, command))
     }
 
@@ -154,27 +190,10 @@ impl ReplicatedLog {
         async move { Ok(outcome?.await?.timestamp) }
     }
 
-    /// Returns true only if a command with `request_id` has been applied or refused. It does not
-    /// block, so it also returns false while this node lags or applies an entry.
+    /// Returns whether this node stores the first result of `request_id`.
     pub fn has_result(&self, request_id: [u8; 16]) -> bool {
-        let consensus = self.context.consensus.load();
-        (consensus.as_ref()).is_some_and(|consensus| consensus.applier.has_result(request_id))
-    }
-
-    /// Returns whether the write with `request_id` has succeeded or expired, and this node may have
-    /// purged it from the log. Returns `UNAVAILABLE` if the store's writer is in use until `deadline`.
-    pub async fn is_purged_request(&self, request_id: [u8; 16], deadline: Instant) -> Result<bool> {
-        let context = self.context.clone();
-        let lookup = async move {
-            let lookup = crate::purge::find_purged_requests(&context, std::iter::once(request_id));
-            match tokio::time::timeout_at(deadline.into(), lookup).await {
-                Ok(purged_ids) => Ok(!purged_ids.is_empty()),
-                Err(_) => Err(Error::unavailable(
-                    "the lookup of request_id exceeded timeout_ms",
-                )),
-            }
-        };
-        self.thread.run(lookup).await
+        let state = self.context.store.get_request_state(request_id);
+        matches!(state, RequestState::Decided(_))
     }
 
     /// Returns `OVERLOADED` while the indexes of most replicas are behind.
@@ -202,7 +221,7 @@ impl ReplicatedLog {
     /// The log renews the proof twice a second. [`Self::confirm_commit_timestamp`] renews it too.
     pub fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         let floor = self.context.freshness.get_floor(max_staleness);
-        floor.filter(|_| !self.has_diverged())
+        floor.filter(|_| !self.is_log_forked())
     }
 
     /// Returns the newest confirmed commit timestamp and its age. It is at or above that of every
@@ -221,15 +240,12 @@ impl ReplicatedLog {
     }
 
     /// Returns [`Self::get_cluster_version`] once that is [`ClusterVersion::CURRENT`] or the node
-    /// knows a leader. Returns `UNAVAILABLE` at `deadline`, or as soon as the node is cut off.
+    /// knows a leader at [`ClusterVersion::OLDEST_ACTIVE`] or above. Returns `UNAVAILABLE` at
+    /// `deadline`, or as soon as the node is cut off.
     pub async fn resolve_cluster_version(&self, deadline: Instant) -> Result<ClusterVersion> {
         if self.get_cluster_version() < ClusterVersion::CURRENT {
             // Boxed, so that the future of a write stays small.
-            Box::pin(crate::proposer::wait_for_leader_until(
-                &self.context,
-                deadline,
-            ))
-            .await?;
+            Box::pin(version::wait_for_active_version(&self.context, deadline)).await?;
         }
         Ok(self.get_cluster_version())
     }
@@ -258,30 +274,36 @@ impl ReplicatedLog {
     }
 
     /// Returns the identity of this node's rows, or `None` until the node belongs to a cluster.
-    /// Call it after the read whose timestamp goes in the token.
     pub fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.context.identity.get()
     }
 
-    /// Returns the identity for the token of a write. Call it after the write.
-    pub fn get_write_identity(&self) -> Option<ClusterIdentity> {
-        self.context.identity.get_write_identity()
+    /// Returns the term for the token of a read. Call it after opening the read's view.
+    pub fn get_read_term(&self) -> Option<ClusterTerm> {
+        self.context.identity.get_read_term()
+    }
+
+    /// Returns the term for the token of a write. Call it after the write.
+    pub fn get_write_term(&self) -> Option<ClusterTerm> {
+        self.context.identity.get_write_term()
     }
 
     /// Returns whether this node's rows or log are known to differ from its cluster's.
-    pub fn has_diverged(&self) -> bool {
-        self.context.checksums.is_divergent() || check_not_diverged(&self.context).is_err()
+    pub fn is_log_forked(&self) -> bool {
+        self.context.checksums.is_divergent() || check_log_not_forked(&self.context).is_err()
     }
 
-    /// Checks that a token with `identity` and `timestamp` belongs to this node's history.
+    /// Checks that a token with `term` and `timestamp` belongs to this node's history.
     ///
     /// Returns `INVALID_TOKEN` for the token of another cluster or an abandoned epoch, or one beyond
     /// the log that a later epoch recovered, and `NOT_READY` if this node may have yet to reach the
     /// token's epoch. A read must call it again after waiting for a watermark, because an epoch may
     /// have begun.
-    pub fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+    pub fn check_token(&self, term: ClusterTerm, timestamp: Timestamp) -> Result<()> {
         self.context.checksums.check_not_divergent()?;
-        (self.context.identity).check_token(identity, timestamp, &self.context.freshness)
+        self.context
+            .identity
+            .check_token(term, timestamp, &self.context.freshness)
     }
 
     /// Returns the leader, if this node has heard from it recently.
@@ -311,9 +333,35 @@ impl ReplicatedLog {
         self.context.gossip.find_blocking_space_alarm()
     }
 
+    /// Returns whether an exceeded disk quota has stopped the log since the last call.
+    pub fn take_quota_error(&self) -> bool {
+        self.context.has_quota_error.swap(false, Ordering::Relaxed)
+    }
+
     /// Returns the newest report of each other member that has sent one.
     pub fn get_peer_reports(&self) -> Vec<PeerReport> {
         self.context.gossip.get_peer_reports()
+    }
+
+    /// Replaces the seeds. The next start must have them too, because they protect against old disks.
+    ///
+    /// They must name another node, since a node without seeds founds a cluster on an empty disk.
+    pub fn set_seeds(&self, seed_urls: Vec<String>) -> Result<()> {
+        let config = LogConfig {
+            seed_urls,
+            ..self.context.config.clone()
+        };
+        config.validate()?;
+        if config.seed_urls.iter().all(|url| *url == config.member.url) {
+            return Err(Error::invalid_argument(format!(
+                "the seeds of a running node must name another node, got {:?}",
+                config.seed_urls
+            )));
+        }
+        self.context
+            .requested_seed_urls
+            .send_replace(config.seed_urls);
+        Ok(())
     }
 
     /// Replaces this node's injected faults.

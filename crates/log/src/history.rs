@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, Timestamp};
+use tidegate_core::{Error, Timestamp};
 use tidegate_store::file::FileFormat;
 
 use crate::branch::list_log_epochs;
@@ -15,11 +15,9 @@ use crate::context::Context;
 use crate::identity::EpochStart;
 use crate::markers::Marker;
 use crate::raft_types::{LogId, Proposal, Vote, get_term, to_position};
-use crate::rejoin::{LogPosition, get_epoch};
+use crate::rejoin::{LogPosition, get_epoch, split_term};
 use crate::status::RecoveryCause;
-use crate::transport::{
-    CONTROL_TIMEOUT, Lane, NodeDescription, Peer, PeerError, Request, RequestError, Response,
-};
+use crate::transport::{CONTROL_TIMEOUT, Lane, NodeDescription, Request, RequestError, Response};
 use crate::wal::MAX_READ_BYTES;
 
 const RECOVERY_EPOCH_FORMAT: FileFormat = FileFormat {
@@ -61,7 +59,8 @@ pub(crate) async fn store_recovered_log(context: &Context, log: RecoveredLog) ->
     let written = context.change_marker(move |directory| {
         Marker::RecoveredLogs.write_value(directory, RECOVERED_LOGS_FORMAT, &logs)
     });
-    (written.await)
+    written
+        .await
         .map_err(|error| Error::unavailable(format!("cannot store epoch {}: {error}", log.epoch)))
 }
 
@@ -70,7 +69,8 @@ pub(crate) fn find_recovered_log(context: &Context, epoch: u32) -> Option<Recove
     let next_epoch = list_log_epochs(context)
         .into_iter()
         .find(|&next| next > epoch)?;
-    (read_recovered_logs(context).into_iter())
+    read_recovered_logs(context)
+        .into_iter()
         .rfind(|log| log.epoch == next_epoch && get_epoch(log.last_log.term) == epoch)
 }
 
@@ -83,10 +83,10 @@ async fn fetch_recovered_log(
     let Some(leader) = context.get_peer(vote.leader_id.voted_for) else {
         return Ok(None);
     };
-    let connection = (leader.connect(Lane::Control).await).map_err(|_| RequestError::Recovering)?;
-    if !connection.supports_version(ClusterVersion::V3) {
-        return Ok(None);
-    }
+    let connection = leader
+        .connect(Lane::Control)
+        .await
+        .map_err(|_| RequestError::Recovering)?;
     let epoch = get_epoch(get_term(&last));
     match connection
         .call(Request::FetchRecoveredLog { epoch }, CONTROL_TIMEOUT)
@@ -119,15 +119,6 @@ fn is_recovery_participant(context: &Context, epoch: u32) -> bool {
         .is_ok_and(|stored| stored == Some(epoch))
 }
 
-/// Sends `request` to `peer`, unless its build lacks cluster version 3 and so this module's checks.
-pub(crate) async fn send_history_request(peer: &Peer, request: Request) -> Result<(), PeerError> {
-    let connection = peer.connect(Lane::Control).await?;
-    if connection.supports_version(ClusterVersion::V3) {
-        connection.call(request, CONTROL_TIMEOUT).await?;
-    }
-    Ok(())
-}
-
 pub(crate) fn get_log_epoch(node: &NodeDescription) -> Option<u32> {
     node.report.last_log.map(|last| get_epoch(last.term))
 }
@@ -141,7 +132,7 @@ impl Consensus {
         vote: Vote,
         log_ids: impl Iterator<Item = LogId>,
     ) -> Result<(), RequestError> {
-        check_not_diverged(context)?;
+        check_log_not_forked(context)?;
         let Some(last) = self.wal.get_last_log_id() else {
             return Ok(());
         };
@@ -193,14 +184,22 @@ impl Consensus {
             return Ok(());
         };
         let last_term = get_term(&last);
-        let start = (epoch_starts.iter()).find(|start| start.epoch > get_epoch(last_term));
-        let is_lost = |timestamp| start.is_some_and(|start| timestamp > start.recovered_timestamp);
+        let start = epoch_starts
+            .iter()
+            .find(|start| start.epoch > get_epoch(last_term));
+        let is_lost =
+            |term, timestamp| start.is_some_and(|start| !start.has_recovered(term, timestamp));
+        // Below cluster version 4 the applied term is 0, and `start` may lack its term.
+        let (applied_term, logged_term) = match context.identity.get_applied_term() {
+            (epoch, term @ 1..) if epoch == get_epoch(last_term) => (term, split_term(last_term).1),
+            _ => (0, 0),
+        };
         let applied = self
             .applier
             .run_blocking(|applier| Ok(applier.get_last_applied()))
             .await;
         let applied = applied.map_err(|_| RequestError::Recovering)?;
-        if is_lost(context.store.get_applied_timestamp()) {
+        if is_lost(applied_term, context.store.get_applied_timestamp()) {
             return self.record_divergence(context).await;
         }
         let epoch = start.map_or(get_epoch(vote.leader_id.term), |start| start.epoch);
@@ -213,8 +212,8 @@ impl Consensus {
         // A timestamp shows what was recovered only if both logs end in entries of one leader.
         let may_lose_write = match fetch_recovered_log(context, vote, last).await? {
             Some(recovered) if recovered.covers_log(last) => false,
-            Some(recovered) => is_lost(logged) || recovered.last_log.term != last_term,
-            None => is_lost(logged) || log_id < Some(last),
+            Some(recovered) => is_lost(logged_term, logged) || recovered.last_log.term != last_term,
+            None => is_lost(logged_term, logged) || log_id < Some(last),
         };
         if may_lose_write {
             return self.record_divergence(context).await;
@@ -249,20 +248,20 @@ impl Consensus {
     /// Always fails. The restart ends any leadership of this node.
     pub(crate) async fn record_divergence(&self, context: &Context) -> Result<(), RequestError> {
         if let Err(error) = context
-            .change_marker(|directory| Marker::Diverged.create_file(directory))
+            .change_marker(|directory| Marker::LogForked.create_file(directory))
             .await
         {
             tracing::error!(%error, "cannot store the divergence");
         }
-        context.set_recovery_cause(Some(RecoveryCause::Diverged));
+        context.set_recovery_cause(Some(RecoveryCause::LogForked));
         self.restart_requested.notify_one();
-        check_not_diverged(context)
+        check_log_not_forked(context)
     }
 }
 
-pub(crate) fn check_not_diverged(context: &Context) -> Result<(), RequestError> {
+pub(crate) fn check_log_not_forked(context: &Context) -> Result<(), RequestError> {
     match context.get_recovery_cause() {
-        Some(RecoveryCause::Diverged) => Err(RequestError::Recovering),
+        Some(RecoveryCause::LogForked) => Err(RequestError::Recovering),
         _ => Ok(()),
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
+use tidegate_core::resolver::resolve_address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinError;
@@ -59,6 +60,13 @@ pub fn read_boot_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// Sleeps until the boot clock reaches the next multiple of `period`. The periodic tasks of a thread
+/// then share their wake-ups, which are most of an idle node's CPU time.
+pub async fn sleep_until_next_period(period: Duration) {
+    let elapsed_nanos = read_boot_time().as_nanos() % period.as_nanos();
+    tokio::time::sleep(period - Duration::from_nanos(elapsed_nanos as u64)).await;
+}
+
 /// Returns this user's directory in shared memory, if the machine has such a file system.
 pub(crate) fn find_memory_directory() -> Option<PathBuf> {
     const TMPFS_MAGIC: i128 = 0x0102_1994;
@@ -80,7 +88,7 @@ pub(crate) async fn spawn_blocking<T: Send + 'static>(
 pub(crate) async fn connect(address: &str) -> io::Result<Box<dyn Socket>> {
     match get_simulator() {
         Some(simulator) => simulator.connect(address.into()).await,
-        None => configure_socket(TcpStream::connect(address).await?),
+        None => configure_socket(TcpStream::connect(&*resolve_address(address).await?).await?),
     }
 }
 

@@ -1,17 +1,18 @@
 //! The cluster id and the history of epochs, which decide whether a token is valid.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterIdentity, ClusterTerm, Error, ErrorCode, Result, Timestamp};
 
 use crate::freshness::Freshness;
 use crate::host::read_boot_time;
+use crate::rejoin::{get_first_term, split_term};
 
 /// Bounds the memory that forged tokens can use.
 const MAX_UNKNOWN_EPOCH_COUNT: usize = 64;
@@ -23,6 +24,17 @@ pub struct EpochStart {
     pub epoch: u32,
     /// The last timestamp of the log that the epoch recovered.
     pub recovered_timestamp: Timestamp,
+    /// The term of that log's last entry, within its epoch. Release 0.3 stores none, which reads as 0.
+    #[serde(skip)]
+    pub recovered_term: u32,
+}
+
+impl EpochStart {
+    /// Returns whether the recovered log has what the previous epoch committed through `timestamp`,
+    /// in `term` or earlier.
+    pub fn has_recovered(&self, term: u32, timestamp: Timestamp) -> bool {
+        term <= self.recovered_term && timestamp <= self.recovered_timestamp
+    }
 }
 
 /// What a node knows of its cluster's history.
@@ -31,8 +43,10 @@ pub struct Identity {
     cluster_id: OnceLock<u64>,
     /// The applied epoch starts, oldest first.
     epoch_starts: ArcSwap<Vec<EpochStart>>,
-    /// The newest epoch of any write result, which a lagging node sees before it applies it.
-    result_epoch: AtomicU32,
+    /// The epoch and the term for tokens, as one Raft term. It changes before the rows do.
+    applied_term: AtomicU64,
+    /// The same for the newest write result, which a lagging node sees before it applies it.
+    result_term: AtomicU64,
     /// When a token first named each epoch that the node lacks, on the boot clock.
     unknown_epochs: Mutex<BTreeMap<u32, Duration>>,
 }
@@ -46,13 +60,24 @@ impl Identity {
         })
     }
 
-    /// Returns the identity of the newest write result, which may be ahead of the applied rows.
-    pub(crate) fn get_write_identity(&self) -> Option<ClusterIdentity> {
-        let mut identity = self.get()?;
-        identity.epoch = identity
-            .epoch
-            .max(self.result_epoch.load(Ordering::Acquire));
-        Some(identity)
+    /// Returns the epoch and the term of the applied rows.
+    pub(crate) fn get_applied_term(&self) -> (u32, u32) {
+        split_term(self.applied_term.load(Ordering::Acquire))
+    }
+
+    pub(crate) fn get_read_term(&self) -> Option<ClusterTerm> {
+        self.attach_cluster_id(self.get_applied_term())
+    }
+
+    /// Returns the term of the newest write result, which may be ahead of the applied rows.
+    pub(crate) fn get_write_term(&self) -> Option<ClusterTerm> {
+        let result_term = split_term(self.result_term.load(Ordering::Acquire));
+        self.attach_cluster_id(self.get_applied_term().max(result_term))
+    }
+
+    fn attach_cluster_id(&self, (epoch, term): (u32, u32)) -> Option<ClusterTerm> {
+        let cluster_id = self.get_cluster_id()?;
+        Some(ClusterIdentity { cluster_id, epoch }.with_term(term))
     }
 
     pub(crate) fn get_cluster_id(&self) -> Option<u64> {
@@ -73,7 +98,12 @@ impl Identity {
     }
 
     fn contains_epoch(&self, epoch: u32) -> bool {
-        epoch == 0 || (self.epoch_starts.load().iter()).any(|start| start.epoch == epoch)
+        epoch == 0
+            || self
+                .epoch_starts
+                .load()
+                .iter()
+                .any(|start| start.epoch == epoch)
     }
 
     /// Returns whether a quorum has confirmed the applied epoch since a token first named `epoch`.
@@ -96,14 +126,23 @@ impl Identity {
         self.epoch_starts.store(Arc::new(epoch_starts.to_vec()));
     }
 
-    pub(crate) fn record_result_epoch(&self, epoch: u32) {
-        self.result_epoch.fetch_max(epoch, Ordering::AcqRel);
+    pub(crate) fn set_applied_term(&self, epoch: u32, term: u32) {
+        self.applied_term
+            .store(get_first_term(epoch) + u64::from(term), Ordering::Release);
+    }
+
+    pub(crate) fn record_result_term(&self, epoch: u32, term: u32) {
+        self.result_term
+            .fetch_max(get_first_term(epoch) + u64::from(term), Ordering::AcqRel);
     }
 
     /// See [`crate::ReplicatedLog::check_token`].
     pub fn check_token(
         &self,
-        token: ClusterIdentity,
+        ClusterTerm {
+            identity: token,
+            term,
+        }: ClusterTerm,
         timestamp: Timestamp,
         freshness: &Freshness,
     ) -> Result<()> {
@@ -133,10 +172,11 @@ impl Identity {
         }
         let epoch_starts = self.epoch_starts.load();
         match epoch_starts.iter().find(|start| start.epoch > token.epoch) {
-            Some(start) if timestamp > start.recovered_timestamp => {
+            Some(start) if !start.has_recovered(term, timestamp) => {
                 let message = format!(
-                    "token has timestamp {timestamp}, but epoch {} recovered the log only up to {}",
-                    start.epoch, start.recovered_timestamp
+                    "token has timestamp {timestamp} and term {term}, but epoch {} recovered the \
+                     log only up to timestamp {} and term {}",
+                    start.epoch, start.recovered_timestamp, start.recovered_term
                 );
                 Err(Error::new(ErrorCode::InvalidToken, message))
             }
@@ -153,16 +193,20 @@ mod tests {
     fn the_epoch_of_a_write_result_does_not_label_local_rows() {
         let identity = Identity::default();
         identity.adopt_cluster_id(7);
-        identity.record_result_epoch(1);
-        assert_eq!(identity.get().unwrap().epoch, 0);
-        assert_eq!(identity.get_write_identity().unwrap().epoch, 1);
+        identity.set_applied_term(0, 5);
+        identity.record_result_term(1, 2);
+        let terms = [identity.get_read_term(), identity.get_write_term()].map(Option::unwrap);
+        assert_eq!(
+            terms.map(|term| (term.identity.epoch, term.term)),
+            [(0, 5), (1, 2)]
+        );
     }
 
     #[test]
     fn accepts_only_tokens_of_its_own_history() {
         let identity = Identity::default();
         let check = |cluster_id, epoch, timestamp| {
-            let token = ClusterIdentity { cluster_id, epoch };
+            let token = ClusterIdentity { cluster_id, epoch }.with_term(0);
             let result = identity.check_token(token, Timestamp(timestamp), &Freshness::default());
             result.err().map(|error| error.code)
         };
@@ -176,6 +220,7 @@ mod tests {
         identity.set_epoch_starts(&[EpochStart {
             epoch: 1,
             recovered_timestamp: Timestamp(100),
+            recovered_term: 3,
         }]);
         assert_eq!(check(7, 0, 100), None);
         assert_eq!(check(7, 0, 101), Some(ErrorCode::InvalidToken));

@@ -1,18 +1,19 @@
-//! Hands leadership to another replica: at shutdown, and when this leader is slow or low on space.
+//! Hands leadership to another replica: at shutdown, and when this leader is slow, is low on space or
+//! has a stalled disk.
 //!
-//! See `journal/slow-leader.md`.
+//! See `journal/decisions/log/slow-leader.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
-use tidegate_core::{ClusterVersion, Timestamp};
+use tidegate_core::Timestamp;
 
 use crate::config::{ReplicaId, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::health::{NodeHealth, get_sustained_health};
+use crate::health::{NodeHealth, get_sustained_health, is_only_local_disk_stalled};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::status::PeerReport;
 use crate::view::is_quorum;
@@ -102,7 +103,7 @@ async fn hand_over_among(
         )
     };
     let candidates = iter_candidates(context).filter(|peer| is_eligible(peer.member.replica));
-    let successor = (candidates.max_by_key(rank)).map(|peer| peer.member.replica);
+    let successor = candidates.max_by_key(rank).map(|peer| peer.member.replica);
     if let Some(successor) = successor
         && consensus
             .raft
@@ -117,7 +118,8 @@ async fn hand_over_among(
         );
         let handed_over = context.wait_for_view(|view| view.leader.is_some_and(|l| l != replica));
         // After a timeout the followers elect a leader by themselves.
-        let _ = tokio::time::timeout(HANDOVER_TIMEOUT, handed_over).await;
+        let timeout = context.health.extend_timeout(successor, HANDOVER_TIMEOUT);
+        let _ = tokio::time::timeout(timeout, handed_over).await;
     }
 }
 
@@ -143,6 +145,7 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
         // Only a leader has that time.
         lapse_count = match acknowledged_at {
             Some(_) if crate::space::should_resign(context) => MAX_LAPSE_COUNT,
+            Some(_) if is_only_local_disk_stalled(context, consensus) => MAX_LAPSE_COUNT,
             Some(time) if is_apply_slow || time.elapsed() > max_age => lapse_count + 1,
             _ => lapse_count.saturating_sub(1),
         };
@@ -176,8 +179,7 @@ async fn hand_over_to_connected_voter(
     peers.retain(|replica, peer| {
         peer.quorum_round_trip.is_some() && !ping_senders.contains(replica)
     });
-    // Version 1 has no pings.
-    if !peers.is_empty() && context.required_version.get() > ClusterVersion::V1 {
+    if !peers.is_empty() {
         hand_over_among(context, consensus, |peer| peers.contains_key(&peer)).await;
     }
 }
@@ -195,13 +197,13 @@ pub(crate) async fn resign_when_slow(context: &Context, consensus: &Consensus) {
         let mut slow_since = None;
         // A failed handover passes through a state without a leader.
         while context.wait_for_leader().await == replica {
-            tokio::time::sleep(COMPARISON_INTERVAL).await;
+            crate::host::sleep_until_next_period(COMPARISON_INTERVAL).await;
             let own = get_sustained_health(context);
             let mut peers = context.health.list_peer_healths();
             peers.retain(|&peer, _| context.view.borrow().is_voter(peer));
             let peer_count = peers.len();
             let is_held_off = !has_been_fast
-                && (peers.values()).any(|peer| {
+                && peers.values().any(|peer| {
                     peer.resignation_age
                         .is_some_and(|age| age < RESIGNATION_HOLD_OFF)
                 });
@@ -238,6 +240,16 @@ fn is_slower(node: &NodeHealth, other: &NodeHealth) -> bool {
 }
 
 fn iter_candidates(context: &Context) -> impl Iterator<Item = PeerReport> {
-    (context.gossip.get_peer_reports().into_iter())
-        .filter(|peer| peer.is_voter && peer.age < MAX_SUCCESSOR_SILENCE)
+    context
+        .gossip
+        .get_peer_reports()
+        .into_iter()
+        .filter(|peer| {
+            let replica = peer.member.replica;
+            peer.is_voter
+                && peer.age
+                    < context
+                        .health
+                        .extend_timeout(replica, MAX_SUCCESSOR_SILENCE)
+        })
 }

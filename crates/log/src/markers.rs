@@ -1,4 +1,14 @@
 //! Files in the log's directory for facts that must outlast a restart and damage to the log.
+//!
+//! | File | Effect |
+//! |---|---|
+//! | `sole-voter` | With damaged files, the node refuses to start and changes nothing. |
+//! | `missing-entries` | The log has lost entries or has not reached its fence, so the node does not admit itself as the only voter. |
+//! | `member-history` | Removed seeds are not awaited. Without this file, damage to the others is treated as on a sole voter. |
+//! | `recovery-epoch` | That epoch may replace the node's uncommitted entries. |
+//! | `recovered-logs` | A returning member may drop the entries that were replaced before a forced recovery. |
+//! | `unknown-removals` | Once admitted, a node with peers counts a seed as removed unless a member or an empty node answers there. |
+//! | `diverged` | The node has writes that its cluster lacks. It neither votes nor serves, and reports an empty log. |
 
 use std::fs::{self, File};
 use std::io;
@@ -17,8 +27,8 @@ use crate::wal::has_log_segments;
 pub(crate) enum Marker {
     /// The node is the only voter of its cluster.
     SoleVoter,
-    /// See [`crate::RecoveryCause::Diverged`].
-    Diverged,
+    /// See [`crate::RecoveryCause::LogForked`].
+    LogForked,
     /// See [`MissingEntries`].
     MissingEntries,
     /// See [`MemberHistory`].
@@ -35,7 +45,7 @@ impl Marker {
     pub(crate) fn get_file_name(self) -> &'static str {
         match self {
             Self::SoleVoter => "sole-voter",
-            Self::Diverged => "diverged",
+            Self::LogForked => "diverged",
             Self::MissingEntries => "missing-entries",
             Self::MemberHistory => "member-history",
             Self::UnknownRemovals => "unknown-removals",

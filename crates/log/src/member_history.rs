@@ -82,7 +82,9 @@ impl From<MemberHistoryV1> for MemberHistory {
 fn build_record(membership: &StoredMembership) -> MembershipRecord<String> {
     let members = membership.nodes();
     MembershipRecord {
-        member_urls: (members.map(|(&replica, member)| (replica, member.url.clone()))).collect(),
+        member_urls: members
+            .map(|(&replica, member)| (replica, member.url.clone()))
+            .collect(),
         voter_sets: membership.membership().get_joint_config().clone(),
         ..MembershipRecord::default()
     }
@@ -169,7 +171,10 @@ impl MemberHistory {
 
     /// Keeps the later report. Of two with the same `last_log`, it keeps only the common seeds.
     pub(crate) fn insert_report(&mut self, url: &str, report: &NodeReport) {
-        let known = (self.node_reports.entry(url.into())).or_insert_with(|| report.clone());
+        let known = self
+            .node_reports
+            .entry(url.into())
+            .or_insert_with(|| report.clone());
         match report.last_log.cmp(&known.last_log) {
             cmp::Ordering::Greater => *known = report.clone(),
             cmp::Ordering::Equal => known.seed_urls.retain(|url| report.seed_urls.contains(url)),
@@ -184,11 +189,8 @@ impl MemberHistory {
     /// See [`MembershipRecords::is_redundant_seed`].
     pub(crate) fn is_redundant_seed(&self, url: &String, membership: &StoredMembership) -> bool {
         membership.log_id().is_some_and(|log_id| {
-            (self.memberships).is_redundant_seed(
-                url,
-                to_position(log_id),
-                &build_record(membership),
-            )
+            self.memberships
+                .is_redundant_seed(url, to_position(log_id), &build_record(membership))
         })
     }
 
@@ -220,17 +222,27 @@ impl MemberHistory {
     /// of `membership`.
     pub(crate) fn covers_index_of(&self, membership: &StoredMembership) -> bool {
         let index = membership.log_id().map(|log_id| log_id.index);
-        (self.memberships.get_records().iter()).any(|(position, record)| {
-            (record.previous_index.zip(index))
-                .is_some_and(|(previous, index)| previous < index && index <= position.index)
-        })
+        self.memberships
+            .get_records()
+            .iter()
+            .any(|(position, record)| {
+                record
+                    .previous_index
+                    .zip(index)
+                    .is_some_and(|(previous, index)| previous < index && index <= position.index)
+            })
     }
 }
 
 /// Fills an empty history, such as at the first start after an upgrade, from the entries in `wal`.
 pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
     let history = context.member_history.borrow().clone();
-    if (history.memberships.get_records().values()).any(|record| !record.member_urls.is_empty()) {
+    if history
+        .memberships
+        .get_records()
+        .values()
+        .any(|record| !record.member_urls.is_empty())
+    {
         return;
     }
     let memberships = wal.list_memberships(0).unwrap_or_else(|error| {
@@ -262,12 +274,15 @@ pub(crate) async fn record_unknown_removals(context: &Arc<Context>) {
         if !Marker::UnknownRemovals.is_present(&context.config.directory)? {
             return Ok(());
         }
-        let membership = (context.wait_for_view(|view| view.leader.is_some()).await).membership;
+        let membership = context
+            .wait_for_view(|view| view.leader.is_some())
+            .await
+            .membership;
         // The seeds of a sole voter may be its future peers, which a copy of its disk must await.
         if let Some(log_id) = *membership.log_id()
             && membership.voter_ids().count() > 1
         {
-            let mut urls = BTreeSet::from_iter(context.iter_peer_seeds().cloned());
+            let mut urls = BTreeSet::from_iter(context.list_peer_seeds());
             for (url, (node, _)) in describe_nodes(context, &urls).await {
                 if node.cluster_id.is_none() || is_listed(&membership, &node.member) {
                     urls.remove(&url);
@@ -279,7 +294,9 @@ pub(crate) async fn record_unknown_removals(context: &Arc<Context>) {
                 }
             });
         }
-        (context.change_marker(|directory| Marker::UnknownRemovals.remove_file(directory))).await?;
+        context
+            .change_marker(|directory| Marker::UnknownRemovals.remove_file(directory))
+            .await?;
         context.has_unknown_removals.store(false, Ordering::Release);
         io::Result::Ok(())
     };

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, LogIdOptionExt};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
+use tidegate_core::{Error, ErrorCode, Result};
 
 use crate::admin::{check_is_unused, describe_node, make_precondition_error};
 use crate::checksums::check_remaining_voters;
@@ -21,7 +21,6 @@ use crate::config::{Member, ReplicaId, format_node_id};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{has_conflicting_membership, lacks_membership};
-use crate::history::send_history_request;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::raft_types::{LogId, StoredMembership};
 use crate::transport::{
@@ -32,7 +31,7 @@ use crate::witnesses::WitnessCheck;
 /// Covers the download of a large checkpoint.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// A new member that answers no heartbeat for this long, and sends no reports, is given up.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A member that the previous change added reports itself as a voter within this time.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A new member that is at most this many entries behind has caught up.
@@ -44,9 +43,6 @@ pub(crate) async fn request_preparation(
     context: Arc<Context>,
     change: MembershipChange,
 ) -> Result<()> {
-    if context.required_version.get() < ClusterVersion::V3 {
-        return Ok(());
-    }
     send_to_leader(&context, Request::PrepareMembershipChange(change)).await
 }
 
@@ -157,7 +153,9 @@ async fn check_proposed_voters(
     let fetch_reports = |voters: &BTreeSet<ReplicaId>| {
         // A sole voter may have moved, so its present URL comes last.
         let members = view.membership.nodes().map(|(_, member)| member);
-        let urls = (members.chain([&context.config.member]).chain(added))
+        let urls = members
+            .chain([&context.config.member])
+            .chain(added)
             .filter(|member| voters.contains(&member.replica))
             .map(|member| (member.replica, member.url.clone()));
         WitnessCheck::fetch_reports(context, urls.collect())
@@ -286,14 +284,21 @@ async fn request_commit_flushes(
     voters: &BTreeSet<ReplicaId>,
     log_id: LogId,
 ) {
-    let peers = (context.gossip.list_live_voters().into_iter())
+    let peers = context
+        .gossip
+        .list_live_voters()
+        .into_iter()
         .chain([context.get_replica()])
         .filter(|replica| voters.contains(replica))
         .filter_map(|replica| context.get_peer(replica));
     let peers = Vec::from_iter(peers);
     // The change is complete, and a voter that fails here stores the position with its next entry.
-    join_all((peers.iter()).map(|peer| send_history_request(peer, Request::FlushCommit(log_id))))
-        .await;
+    join_all(
+        peers
+            .iter()
+            .map(|peer| peer.call_control(Request::FlushCommit(log_id))),
+    )
+    .await;
 }
 
 /// Returns once this node has stored that `log_id` is committed.
@@ -402,7 +407,9 @@ fn list_replicas_with_entry(
         .borrow_watched()
         .replication
         .clone();
-    (matched.into_iter().flatten())
+    matched
+        .into_iter()
+        .flatten()
         .filter_map(|(replica, matched)| (matched >= log_id).then_some(replica))
         .chain([context.get_replica()])
         .collect()
@@ -477,10 +484,7 @@ async fn check_shared_history(
     url: &str,
 ) -> Result<()> {
     let node = Peer::at_url(context, url).describe_with_details().await;
-    let (node, Some(details)) = node.map_err(make_interrupted_error)? else {
-        return Ok(());
-    };
-    let node = (node, details);
+    let node = node.map_err(make_interrupted_error)?;
     let (own, own_details) = consensus
         .describe(context)
         .await
@@ -534,7 +538,10 @@ async fn wait_until_caught_up(
         let matched = matched.get(&replica).copied().flatten();
         let heartbeat = heartbeats.get(&replica).copied().flatten();
         let silence = heartbeat.map_or(Duration::MAX, |time| time.elapsed());
-        let entry_lag = (metrics.last_applied.next_index()).saturating_sub(matched.next_index());
+        let entry_lag = metrics
+            .last_applied
+            .next_index()
+            .saturating_sub(matched.next_index());
         let has_membership = matched >= *metrics.membership_config.log_id();
         if has_membership && entry_lag <= MAX_ENTRY_LAG && silence < started_at.elapsed() {
             break;
@@ -543,9 +550,9 @@ async fn wait_until_caught_up(
         if heartbeat.is_some() && context.gossip.is_accepting_entries(replica) {
             reported_at = Instant::now();
         }
-        if silence.min(reported_at.elapsed()) > SILENCE_TIMEOUT {
+        if silence.min(reported_at.elapsed()) > RESPONSE_TIMEOUT {
             return Err(make_interrupted_error(format!(
-                "{} has not accepted the log for {SILENCE_TIMEOUT:?}; its seeds must include a member",
+                "{} has not accepted the log for {RESPONSE_TIMEOUT:?}; its seeds must include a member",
                 format_node_id(replica)
             )));
         }

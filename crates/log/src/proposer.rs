@@ -7,23 +7,25 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use tidegate_core::command::Operation;
-use tidegate_core::{ClusterVersion, Command, Error, Timestamp};
+use tidegate_core::{ClusterVersion, Command, Error};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::TIMING_TARGET;
+use crate::arrival::{CommandPositions, Refusals};
 use crate::batch::{BatchPart, CommandBatch, join_parts};
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::read_boot_time;
-use crate::queue::{Pending, RETRY_AFTER_MS};
-use crate::raft_types::{CommandResults, Proposal};
+use crate::pacer::EXTENDED_INTERVAL;
+use crate::queue::{Pending, RETRY_AFTER_MS, Waiter};
+use crate::raft_types::{CommandResults, Proposal, get_term};
+use crate::repeats::{Repeats, confirm_results, remove_repeated_rows};
 use crate::transport::{Connection, Lane, PeerError, Request, RequestError, Response};
 use crate::version::build_version_batch;
-use crate::view::{ClusterView, is_quorum};
+use crate::view::ClusterView;
 
 /// An idle leader appends a tick this often, so that watermarks follow the clock.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +34,10 @@ pub(crate) const MAX_BATCHES_IN_FLIGHT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
 pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A byte of a bulk command may delay the batches behind it for this long, as at 2 Mbit/s.
+const BULK_BYTE_TIME: Duration = Duration::from_micros(4);
+const MAX_STALL_END_POLLS: usize = 20;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -74,12 +80,13 @@ pub(crate) async fn run_proposer(context: Arc<Context>) {
         if items.is_empty() && !(is_tick && is_leader) {
             continue;
         }
+        let interval = start_interval(&context, &items, is_leader);
         let sender_context = context.clone();
         tokio::spawn(async move {
             send_batch(&sender_context, leader, items).await;
             drop((cost_guard, permit));
         });
-        if let Some(interval) = context.pacer.get_interval() {
+        if let Some(interval) = interval {
             collect_commands(&context, interval, is_leader).await;
         }
     }
@@ -123,21 +130,35 @@ pub(crate) async fn drain_commands(context: &Context) {
     sleep(RETRY_INTERVAL).await;
 }
 
-/// Lets commands arrive for about `interval`, without waking this thread for each.
+/// Returns the longest time for which to collect commands after the batch of `items`.
+fn start_interval(context: &Context, items: &[Pending], is_leader: bool) -> Option<Duration> {
+    let pacer = &context.pacer;
+    if !is_leader {
+        return pacer.get_interval().map(|_| EXTENDED_INTERVAL * 3 / 2);
+    }
+    // The batches of busy followers arrive with their acknowledgements, whatever their callers do.
+    let arrival_times = items
+        .iter()
+        .filter(|item| !matches!(item.waiter, Some(Waiter::Remote(_))))
+        .map(|item| item.queued_at);
+    let batch_count = MAX_BATCHES_IN_FLIGHT - context.batch_permits.available_permits();
+    pacer.start_interval(
+        read_boot_time(),
+        arrival_times,
+        items.len() > 1 || batch_count > 1,
+    )
+}
+
+/// Lets commands arrive for up to `interval`, without waking this thread for each.
 ///
 /// A follower keeps the leader's rhythm: it sends its batch together with its acknowledgement of
 /// the next entry, which saves a wake-up on both nodes.
 async fn collect_commands(context: &Context, interval: Duration, is_leader: bool) {
-    let longest_wait = if is_leader {
-        interval
-    } else {
-        interval * 3 / 2
-    };
     tokio::select! {
         biased;
         () = context.queue.wait_for_full_batch() => {}
         () = context.entries_flushed.notified(), if !is_leader => {}
-        () = sleep(longest_wait) => {}
+        () = sleep(interval) => {}
     }
 }
 
@@ -151,8 +172,17 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
         items.retain_mut(refuse_unless_drop);
     }
     let batch = join_parts(items.iter().map(|item| &item.part));
+    let mut repeats = Repeats::new();
     let outcome = if is_leader {
-        match await_outcome(&mut items, append_batch(context, batch)).await {
+        let present = context.local_clock.locate_time(sent_at);
+        (context.arrival_clock).record_position(present, sent_at, sent_at);
+        let positions = list_positions(context, &items, sent_at, Duration::ZERO);
+        match await_outcome(
+            &mut items,
+            append_batch(context, batch, positions, &mut repeats),
+        )
+        .await
+        {
             // The intact replicas can have other results. The batch is still appended, because an
             // overwrite is the only repair once every voter is divergent.
             Outcome::Applied(_)
@@ -167,33 +197,114 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
             outcome => outcome,
         }
     } else if let Some(connection) = connect_to_leader(context, leader, &items).await {
+        let round_trip = context.health.find_min_round_trip(leader);
+        let transit_time = round_trip.unwrap_or_default()
+            + BULK_BYTE_TIME * context.queue.get_bulk_in_flight_bytes() as u32;
+        let positions = list_positions(context, &items, sent_at, transit_time);
+        let request = if positions.is_empty() || !connection.supports_version(ClusterVersion::V4) {
+            Request::Forward(batch)
+        } else {
+            Request::ForwardWithPositions(batch, positions)
+        };
         await_outcome(
             &mut items,
-            forward_batch(context, leader, connection, batch),
+            forward_batch(context, leader, connection, request),
         )
         .await
     } else {
         Outcome::Refused
     };
+    if items.iter().any(|item| !item.arrivals.is_empty()) {
+        wait_for_stall_end(context).await;
+    }
     match outcome {
         Outcome::Applied(results) => {
             tracing::trace!(
                 target: TIMING_TARGET,
                 commands = results.len(),
-                queue_us = (items.first()).map(|item| sent_at.saturating_sub(item.queued_at).as_micros()),
+                queue_us = items.first().map(|item| sent_at.saturating_sub(item.queued_at).as_micros()),
                 commit_us = (read_boot_time() - sent_at).as_micros(),
             );
-            let mut results = results.into_iter();
-            items
-                .into_iter()
-                .for_each(|item| item.complete(&mut results));
+            complete_items(context, items, results, repeats);
         }
         Outcome::Refused => {
+            for item in &mut items {
+                item.mark_delayed(&context.arrival_clock, sent_at);
+            }
             sleep(RETRY_INTERVAL).await;
             context.queue.requeue(items);
         }
         Outcome::Failed(error) => items.iter_mut().for_each(|item| item.fail(error.clone())),
     }
+}
+
+/// Answers `items` with their `results`. Those with one of `repeats` wait in a task of their own.
+fn complete_items(
+    context: &Arc<Context>,
+    items: Vec<Pending>,
+    results: CommandResults,
+    mut repeats: Repeats,
+) {
+    let (mut results, mut end_index) = (results.into_iter(), 0);
+    let (mut held_items, mut held_results, mut held_repeats) =
+        (Vec::new(), Vec::new(), Repeats::new());
+    for item in items {
+        let (start_index, command_count) = (end_index, item.part.get_command_count());
+        end_index += command_count;
+        let mut own_repeats = repeats.extract_if(..end_index, |_, _| true).peekable();
+        if own_repeats.peek().is_none() {
+            item.complete(&mut results);
+            continue;
+        }
+        for (index, repeat) in own_repeats {
+            held_repeats.insert(held_results.len() + index - start_index, repeat);
+        }
+        held_results.extend(results.by_ref().take(command_count));
+        held_items.push(item);
+    }
+    if held_items.is_empty() {
+        return;
+    }
+    let context = context.clone();
+    tokio::spawn(async move {
+        let confirmation = confirm_results(&context, held_repeats, held_results);
+        match await_outcome(&mut held_items, confirmation).await {
+            Ok(results) => complete_items(&context, held_items, results, Repeats::new()),
+            Err(error) => held_items
+                .iter_mut()
+                .for_each(|item| item.fail(error.clone())),
+        }
+    });
+}
+
+/// Waits briefly until the node has read what it held during a stall. The next write of a caller
+/// that got its result earlier would count as held too.
+async fn wait_for_stall_end(context: &Context) {
+    for _ in 0..MAX_STALL_END_POLLS {
+        let now = read_boot_time();
+        if context.arrival_clock.find_stall_start(now, now).is_none() {
+            return;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns the positions for the batch that joins `items`.
+fn list_positions(
+    context: &Context,
+    items: &[Pending],
+    sent_at: Duration,
+    transit_time: Duration,
+) -> CommandPositions {
+    let (clock, mut positions, mut first_index) = (&context.arrival_clock, Vec::new(), 0);
+    for item in items {
+        for &(index, arrival) in &item.arrivals {
+            let position = clock.compute_position(arrival, sent_at, transit_time);
+            positions.push((first_index + index, position));
+        }
+        first_index += item.part.get_command_count();
+    }
+    positions
 }
 
 /// Fails `item` unless it only drops collections, which is how a sole voter discards wrong rows.
@@ -210,14 +321,14 @@ fn refuse_unless_drop(item: &mut Pending) -> bool {
         // A final error code would deny that an earlier copy of the write was applied.
         item.fail(Error::unavailable(
             "the only voter's checksum state is divergent, so it applies no write; restore a \
-             backup into an empty data directory, or accept the rows as docs/checksums.md describes",
+             backup into an empty data directory, or accept the rows as docs/internals/checksums.md describes",
         ));
     }
     has_only_drops
 }
 
 /// Waits for `outcome`, failing each of `items` whose deadline passes meanwhile.
-async fn await_outcome(items: &mut [Pending], outcome: impl Future<Output = Outcome>) -> Outcome {
+async fn await_outcome<T>(items: &mut [Pending], outcome: impl Future<Output = T>) -> T {
     let mut outcome = pin!(outcome);
     while let Some(deadline) = find_earliest_deadline(items) {
         if let Ok(outcome) = timeout_at(deadline.into(), &mut outcome).await {
@@ -239,90 +350,77 @@ fn find_earliest_deadline(items: &[Pending]) -> Option<Instant> {
 }
 
 /// Appends `batch` after the log has recorded the cluster version for which it may be encoded.
-async fn append_batch(context: &Context, batch: CommandBatch) -> Outcome {
-    // This can wait for the store's writer, and the term can change meanwhile.
-    let batch = crate::purge::remove_duplicate_rows(context, batch).await;
+/// Sets `repeats` to those of the batch.
+async fn append_batch(
+    context: &Context,
+    mut batch: CommandBatch,
+    mut positions: CommandPositions,
+    repeats: &mut Repeats,
+) -> Outcome {
     if !start_term(context).await {
         return Outcome::Refused;
     }
     while let Some(version_batch) = build_version_batch(context) {
         if !matches!(
-            append_entry(context, version_batch, None).await,
+            append_entry(context, version_batch).await,
             Outcome::Applied(_)
         ) {
             return Outcome::Refused;
         }
     }
-    append_entry(context, batch, None).await
+    // No wait may follow the lookup, or a first copy could be applied and purged meanwhile.
+    *repeats = remove_repeated_rows(&context.store, &mut batch);
+    // An index node adds a `request_id`. Its repeat must not conflict with its own first copy.
+    positions.retain(|(index, _)| !repeats.contains_key(index));
+    let refusals = Refusals::remove_overtaken_commands(context, &mut batch, positions);
+    match append_entry(context, batch).await {
+        Outcome::Applied(results) => Outcome::Applied(refusals.merge_results(results)),
+        outcome => outcome,
+    }
 }
 
-/// Once per term, and before its first command, moves the timestamps past the entries that a
-/// predecessor may hold beyond this leader's clock. Returns false if an append fails.
+/// Waits until the blank entry that begins the term is applied, and with it the whole earlier log.
+/// Returns false if the leadership ends first.
+///
+/// A log with a timestamp of some term then has every entry of the earlier terms that will ever
+/// commit. [`crate::EpochStart::has_recovered`] relies on that, and [`remove_repeated_rows`] on the stored results.
 async fn start_term(context: &Context) -> bool {
-    let mut started_term = context.clock.started_term.lock().await;
+    let _guard = context.term_start_lock.lock().await;
     let Some(consensus) = context.consensus.load_full() else {
         return false;
     };
-    let term = consensus.raft.metrics().borrow_watched().current_term;
-    if *started_term == Some(term) {
-        return true;
-    }
-    let append_tick = async |timestamp| {
-        let outcome = append_entry(context, CommandBatch::default(), timestamp).await;
-        matches!(outcome, Outcome::Applied(_))
-    };
-    let voters = Vec::from_iter(context.view.borrow().membership.voter_ids());
-    if context.clock.find_later_median(&voters).is_some() {
-        // The applied timestamp covers the whole log only after an entry of this term.
-        if !append_tick(None).await {
-            return false;
+    let mut metrics = consensus.raft.metrics();
+    loop {
+        let (term, applied_term) = {
+            let metrics = metrics.borrow_watched();
+            (
+                metrics.current_term,
+                metrics.last_applied.as_ref().map(get_term),
+            )
+        };
+        if applied_term == Some(term) {
+            return true;
         }
-        let applied = context.store.get_applied_timestamp();
-        if let Some(start) = context.clock.propose_term_start(&voters, applied)
-            && !append_tick(Some(start)).await
-        {
-            return false;
+        tokio::select! {
+            biased;
+            _ = context.wait_for_view(|view| view.leader != Some(context.get_replica())) => return false,
+            Ok(()) = metrics.changed() => {}
         }
     }
-    // Releases before 0.3.0 append at their present clock until their lease ends.
-    let has_earlier_release = context.peer_builds.lock().iter().any(|(peer, build)| {
-        voters.contains(peer) && build.max_cluster_version < ClusterVersion::V3.to_number()
-    });
-    if has_earlier_release && !append_tick(Some(context.clock.propose_lease_end(&voters))).await {
-        return false;
-    }
-    *started_term = Some(term);
-    true
 }
 
-/// Appends `batch` at `timestamp`, or by default at the cluster's clock.
-async fn append_entry(
-    context: &Context,
-    batch: CommandBatch,
-    timestamp: Option<Timestamp>,
-) -> Outcome {
+/// Appends `batch` at the cluster's clock.
+async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
     let Some(consensus) = context.consensus.load_full() else {
         return Outcome::Refused;
     };
     let membership = context.view.borrow().membership.clone();
-    let (term, confirmed_at) = {
-        let metrics = consensus.raft.metrics();
-        let metrics = metrics.borrow_watched();
-        (metrics.current_term, metrics.last_quorum_acked)
-    };
-    // Raft does not renew that time for a sole voter.
-    let confirmed_at =
-        confirmed_at.filter(|_| !is_quorum(&membership, &[context.get_replica()].into()));
-    let timestamp = timestamp.unwrap_or_else(|| {
-        context.clock.propose_timestamp(
-            term,
-            confirmed_at.map_or(Duration::ZERO, |time| time.elapsed()),
-            membership.voter_ids(),
-            &batch,
-            &context.store,
-        )
-    });
-    let write = (consensus.raft).client_write(Proposal::Commands { timestamp, batch });
+    let timestamp = context
+        .clock
+        .propose_timestamp(membership.voter_ids(), &batch, &context.store);
+    let write = consensus
+        .raft
+        .client_write(Proposal::Commands { timestamp, batch });
     tokio::select! {
         biased;
         result = write => match result {
@@ -353,16 +451,24 @@ async fn forward_batch(
     context: &Context,
     leader: ReplicaId,
     connection: Connection,
-    batch: CommandBatch,
+    request: Request,
 ) -> Outcome {
     let response = tokio::select! {
         biased;
-        response = connection.call(Request::Forward(batch), FORWARD_TIMEOUT) => response,
+        response = connection.call(request, FORWARD_TIMEOUT) => response,
         () = context.wait_for_leader_loss(leader) => Err(PeerError::NoResponse),
     };
-    match response.map(Response::upgrade) {
+    match response {
         Ok(Response::Committed { epoch, results }) => {
-            context.identity.record_result_epoch(epoch);
+            context.identity.record_result_term(epoch, 0);
+            Outcome::Applied(results)
+        }
+        Ok(Response::CommittedInTerm {
+            epoch,
+            term,
+            results,
+        }) => {
+            context.identity.record_result_term(epoch, term);
             Outcome::Applied(results)
         }
         Err(PeerError::Refused(RequestError::Failed(error))) => Outcome::Failed(error),

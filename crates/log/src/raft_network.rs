@@ -15,11 +15,9 @@ use openraft::raft::{
     AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
 };
 use parking_lot::Mutex;
-use tidegate_core::ClusterVersion;
 use tokio::time::{Instant, sleep_until};
 
 use crate::TIMING_TARGET;
-use crate::branch::Branch;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::check_vote;
 use crate::context::Context;
@@ -83,24 +81,9 @@ impl RaftClient {
     /// Looks the address up for each call, because a member can move.
     fn get_peer(&self) -> Peer {
         let context = &self.factory.context;
-        (context.get_peer(self.target.replica))
+        context
+            .get_peer(self.target.replica)
             .unwrap_or_else(|| Peer::from_member(context, &self.target))
-    }
-
-    /// Connects, unless the target is of an earlier release and on another branch. Such a node
-    /// would adopt any higher term.
-    async fn connect_within_branch(&self, lane: Lane) -> Result<Connection, PeerError> {
-        let peer = self.get_peer();
-        let connection = peer.connect(lane).await?;
-        if !connection.supports_version(ClusterVersion::V3) {
-            let own = Branch::get_local(&self.factory.context);
-            if own.term_epoch > 0
-                && own.conflicts_with(&Branch::from_description(&peer.describe().await?, None))
-            {
-                return Err(RequestError::OtherCluster.into());
-            }
-        }
-        Ok(connection)
     }
 
     /// A candidate counts its own vote, so it may campaign only if it could vote for itself.
@@ -113,7 +96,7 @@ impl RaftClient {
         if let Some(rejection) = own_vote.map_err(PeerError::from)? {
             return Ok(rejection);
         }
-        let connection = self.connect_within_branch(Lane::Control).await?;
+        let connection = self.get_peer().connect(Lane::Control).await?;
         match connection.call(wrap(request), CONTROL_TIMEOUT).await? {
             Response::Vote(response) => Ok(response),
             _ => Err(PeerError::NoResponse.into()),
@@ -210,7 +193,7 @@ impl NetStreamAppend<Types> for RaftClient {
     {
         async move {
             let pipeline = Pipeline {
-                connection: self.connect_within_branch(self.append_lane).await?,
+                connection: self.get_peer().connect(self.append_lane).await?,
                 client: self,
                 deferred: None,
                 input,
@@ -246,7 +229,11 @@ struct Pipeline<'a, S> {
 impl<S> Drop for Pipeline<'_, S> {
     fn drop(&mut self) {
         if self.client.append_lane == Lane::Replication {
-            (self.client.factory.context.router).record_stream_end(self.client.target.replica);
+            self.client
+                .factory
+                .context
+                .router
+                .record_stream_end(self.client.target.replica);
         }
     }
 }
@@ -335,7 +322,9 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
         let (message, timeout) = match append_lane {
             Lane::Control => (Request::Append(request), CONTROL_TIMEOUT),
             _ => (
-                (context.router).route_append(context, target.replica, request, entry_bytes),
+                context
+                    .router
+                    .route_append(context, target.replica, request, entry_bytes),
                 REPLICATION_TIMEOUT,
             ),
         };

@@ -46,7 +46,7 @@ pub(crate) enum Proposal {
     },
     /// Marks a position that a quorum reached after `replica` restarted.
     Rejoin { replica: ReplicaId },
-    /// The same for a replica with a flush record. Needs cluster version 2.
+    /// The same for a replica with a flush record.
     RejoinWithRecord {
         replica: ReplicaId,
         record_id: RecordId,

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidegate_core::ClusterVersion;
 
 use crate::config::Member;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::rejoin::RecordReport;
-use crate::transport::{CONTROL_TIMEOUT, Lane, Peer, Request, Response};
+use crate::transport::{Peer, Request, Response};
 use crate::wal::RecordFile;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +30,9 @@ pub(crate) async fn confirm_peer_records(context: &Arc<Context>, consensus: &Con
     loop {
         let view = context.view.borrow().clone();
         let members = view.list_members();
-        let peers = (members.iter()).filter(|member| member.replica != context.get_replica());
+        let peers = members
+            .iter()
+            .filter(|member| member.replica != context.get_replica());
         let confirm_all = async {
             join_all(peers.map(|peer| confirm_record(context, record_file, peer))).await;
             std::future::pending().await
@@ -69,20 +70,8 @@ pub(crate) async fn fetch_record_report(
     context: &Arc<Context>,
     member: &Member,
 ) -> Option<RecordReport> {
-    let connection = Peer::from_member(context, member)
-        .connect(Lane::Control)
-        .await
-        .ok()?;
-    // At cluster version 1, only these builds discard confirmations from before a run of release 0.1.
-    if context.required_version.get() < ClusterVersion::V2
-        && !connection.supports_version(ClusterVersion::V3)
-    {
-        return None;
-    }
-    match connection
-        .call(Request::FetchRecordReport, CONTROL_TIMEOUT)
-        .await
-    {
+    let peer = Peer::from_member(context, member);
+    match peer.call_control(Request::FetchRecordReport).await {
         Ok(Response::RecordReport(report)) => Some(report),
         _ => None,
     }
@@ -92,12 +81,16 @@ pub(crate) async fn fetch_record_report(
 /// makes this node ask for the records that it lacks.
 pub(crate) fn report_record(context: &Context) -> RecordReport {
     context.record_wakeup.send_replace(());
-    let is_admitted = (context.consensus.load_full())
+    let is_admitted = context
+        .consensus
+        .load_full()
         .is_some_and(|consensus| *consensus.has_stored_fence.borrow());
     let record_file = context.record_file.as_ref();
     RecordReport {
         record_id: context.get_record_id(),
         is_admitted,
-        confirmations: (record_file.map(|file| file.list_confirmations())).unwrap_or_default(),
+        confirmations: record_file
+            .map(|file| file.list_confirmations())
+            .unwrap_or_default(),
     }
 }

@@ -1,5 +1,5 @@
-//! Sends this node's [`NodeReport`] to its peers after each start. If the node stops,
-//! [`crate::witnesses`] then uses the seeds of its last run.
+//! Sends this node's [`NodeReport`] to its peers after each start and each change of its seeds. If
+//! the node stops, [`crate::witnesses`] then uses its last seeds.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use futures::stream::FuturesUnordered;
 use crate::config::ReplicaId;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::history::send_history_request;
 use crate::member_history::NodeReport;
 use crate::transport::{PeerError, Request};
 use crate::view::is_quorum;
@@ -23,7 +22,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) async fn send_report_to_quorum(context: &Arc<Context>, consensus: &Consensus) {
     let membership = context.view.borrow().membership.clone();
     let send = async |replica| (replica, send_report(context, consensus, replica).await);
-    let peers = (membership.voter_ids()).filter(|&replica| replica != context.get_replica());
+    let peers = membership
+        .voter_ids()
+        .filter(|&replica| replica != context.get_replica());
     let mut requests = FuturesUnordered::from_iter(peers.map(send));
     let mut informed_voters = BTreeSet::from([context.get_replica()]);
     while !is_quorum(&membership, &informed_voters)
@@ -33,9 +34,23 @@ pub(crate) async fn send_report_to_quorum(context: &Arc<Context>, consensus: &Co
     }
 }
 
-/// Returns once every member has a report that supersedes those of this node's earlier runs.
-/// Run it only once this node is admitted.
-pub(crate) async fn send_report_to_members(context: &Arc<Context>, consensus: &Consensus) {
+/// Keeps every member informed of this node's seeds. Run it only once this node is admitted.
+pub(crate) async fn maintain_reports(context: &Arc<Context>, consensus: &Consensus) {
+    let mut seed_urls = context.seed_urls.subscribe();
+    loop {
+        let delivery = async {
+            send_report_to_members(context, consensus).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = delivery => {}
+            _ = seed_urls.changed() => {}
+        }
+    }
+}
+
+/// Returns once every member has a report that supersedes this node's earlier ones.
+async fn send_report_to_members(context: &Arc<Context>, consensus: &Consensus) {
     let send_with_retries = async |replica| {
         while send_report(context, consensus, replica).await.is_err() {
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -72,7 +87,8 @@ async fn send_report(
         && let Some(report) = NodeReport::from_description(&node, &details)
     {
         let url = node.member.url;
-        send_history_request(&peer, Request::StoreNodeReport { url, report }).await?;
+        peer.call_control(Request::StoreNodeReport { url, report })
+            .await?;
     }
     Ok(())
 }

@@ -45,6 +45,11 @@ impl RequiredVersion {
             .expect("only supported versions are stored")
     }
 
+    /// Returns whether the version outlasts the process.
+    pub(crate) fn is_stored(&self) -> bool {
+        self.marker_directory.lock().is_some()
+    }
+
     /// Raises the version to at least `version`. A change blocks until it is durable.
     pub fn raise(&self, version: ClusterVersion) -> io::Result<()> {
         if version <= self.get() {

@@ -1,10 +1,22 @@
 //! Decides when to write a row checkpoint, and truncates the log behind it.
+//!
+//! Beyond the configured retention, the log is kept for a member that needs it:
+//!
+//! | The member is | Additional log |
+//! |---|---|
+//! | Down | The least of the checkpoint's size, half of the free disk space and the outage retention |
+//! | Running and behind | `MIN_EXTRA_BYTES` plus twice the checkpoint's size |
+//! | Silent during a state transfer | The same, within half of the free disk space, for `MAX_TRANSFER_SILENCE` in total |
 
+use std::cell::LazyCell;
 use std::io;
 use std::time::{Duration, Instant};
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
+use tidegate_store::file::measure_disk;
 
+use crate::checksums::is_log_needed_for_dispute;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::state_machine::{Applier, get_checkpoint_state};
@@ -20,6 +32,8 @@ const MAX_BYTES_AFTER_CHECKPOINT: u64 = 256 << 20;
 
 /// The log kept beyond the retention for a live member, besides twice the checkpoint's size.
 const MIN_EXTRA_BYTES: u64 = 256 << 20;
+/// How long that log is kept for a member that falls silent during a state transfer.
+const MAX_TRANSFER_SILENCE: Duration = Duration::from_secs(15 * 60);
 
 pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
     loop {
@@ -31,7 +45,10 @@ pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
         };
         tokio::time::sleep(interval.clamp(MIN_CHECK_INTERVAL, CHECK_INTERVAL)).await;
         context.fragments.remove_expired();
-        (context.checkpoint_leases).expire(&context.store, Instant::now());
+        context.leases.remove_expired(Instant::now());
+        context
+            .checkpoint_leases
+            .expire(&context.store, Instant::now());
         if let Err(error) = truncate_log(context, consensus).await {
             tracing::warn!(%error, "cannot write a checkpoint; the log grows until one succeeds");
             tokio::time::sleep(FAILURE_DELAY).await;
@@ -86,19 +103,55 @@ async fn truncate_log(context: &Context, consensus: &Consensus) -> io::Result<()
     Ok(())
 }
 
-/// Returns the newest entry beyond the retention that no live member lacks.
+/// Returns the newest entry that no member needs, or that exceeds the limit for each one that does.
 ///
-/// A member that downloads a checkpoint needs all the log that is written meanwhile, or it would
-/// have to start again forever. That extra log is bounded too, in proportion to the download.
+/// The retention counts from a member's position, because a crash loses its unflushed entries.
 fn find_last_unneeded_index(context: &Context, wal: &Wal) -> Option<u64> {
-    let find_excess = |bytes| wal.find_last_excess_entry(bytes).map(|log_id| log_id.index);
     let retention_bytes = context.config.retention_bytes;
-    let Some(first_needed_index) = context.gossip.find_first_needed_index() else {
-        return find_excess(retention_bytes);
+    let find_excess = |extra_bytes| {
+        wal.find_last_excess_entry(retention_bytes.saturating_add(extra_bytes))
+            .map(|log_id| log_id.index)
     };
     let checkpoint = context.store.get_checkpoint();
     let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
-    let extra_bytes = MIN_EXTRA_BYTES + 2 * files.map(|file| file.size).sum::<u64>();
-    let unneeded_index = find_excess(retention_bytes).min(first_needed_index.checked_sub(1));
-    unneeded_index.max(find_excess(retention_bytes.saturating_add(extra_bytes)))
+    let checkpoint_bytes: u64 = files.map(|file| file.size).sum();
+    // A member in a state transfer needs all the log that is written meanwhile, or it would
+    // have to start again forever.
+    let catch_up_bytes = MIN_EXTRA_BYTES + 2 * checkpoint_bytes;
+    let spare_disk_bytes = LazyCell::new(|| {
+        measure_disk(&context.config.directory).available_bytes / 2
+            + wal.count_bytes_after(None) / 2
+    });
+    let mut last_index = match is_log_needed_for_dispute(context, wal.get_purged().next_index()) {
+        true => find_excess(catch_up_bytes.min(*spare_disk_bytes)),
+        false => find_excess(0),
+    };
+    for (replica, mut position) in context.gossip.list_member_positions() {
+        let next_index = position.next_index.min(wal.get_last_log_id().next_index());
+        let previous_index = next_index.checked_sub(1);
+        let missing_bytes =
+            wal.count_bytes_after(previous_index.and_then(|index| wal.get_log_id(index)));
+        let can_replay = next_index >= wal.get_purged().next_index();
+        position.is_in_transfer = match can_replay {
+            true => position.is_in_transfer && missing_bytes > retention_bytes,
+            false => position.is_in_transfer || position.is_live(),
+        };
+        context
+            .gossip
+            .set_is_in_transfer(replica, position.is_in_transfer);
+        let max_extra_bytes = if position.is_live() {
+            catch_up_bytes
+        } else if position.may_resume_transfer(MAX_TRANSFER_SILENCE) {
+            catch_up_bytes.min(*spare_disk_bytes)
+        } else if can_replay {
+            // Beyond the size of the checkpoint, a state transfer is faster than a replay.
+            let outage_bytes = checkpoint_bytes.min(context.config.outage_retention_bytes);
+            outage_bytes.min(*spare_disk_bytes)
+        } else {
+            0
+        };
+        let unneeded_index = find_excess(missing_bytes).min(previous_index);
+        last_index = last_index.min(unneeded_index.max(find_excess(max_extra_bytes)));
+    }
+    last_index
 }

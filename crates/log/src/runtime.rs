@@ -1,21 +1,25 @@
-//! The log's thread, and the loop that restarts Raft after a storage failure.
+//! The log's thread, and the loop that restarts Raft after a storage failure or for another lease.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidegate_core::{Error, Result};
 use tidegate_store::StoreWriter;
+use tidegate_store::file::is_out_of_space;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{oneshot, watch};
 
 use crate::consensus::{Consensus, OpenLog};
 use crate::context::Context;
+use crate::raft_types::{LogId, Vote};
+use crate::rejoin::Rejoin;
 use crate::state_machine::Applier;
 use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
-use crate::wal::{fetch_peer_log, is_unreadable_log};
+use crate::wal::{Wal, fetch_peer_log, is_unreadable_log};
 use crate::{
     admission, branch, catch_up, checksums, failover, freshness, health, leadership,
     member_history, proposer, record_exchange, report_delivery, retention, seeds, view,
@@ -39,9 +43,7 @@ impl LogThread {
     pub(crate) fn start(context: Arc<Context>, store_writer: StoreWriter) -> io::Result<Self> {
         let applier = Arc::new(Applier::new(context.clone(), store_writer)?);
         let opened = match OpenLog::open(&context, &applier, false, None) {
-            Err(error)
-                if error.kind() != io::ErrorKind::StorageFull && !is_unreadable_log(&error) =>
-            {
+            Err(error) if !is_out_of_space(&error) && !is_unreadable_log(&error) => {
                 return Err(error);
             }
             opened => opened,
@@ -54,6 +56,7 @@ impl LogThread {
                 context.checksums.record_empty_start();
             }
         }
+        checksums::mark_uncompared_rows(&context)?;
 
         let (stop_signal, stop) = watch::channel(false);
         let (exit_sender, exit_signal) = watch::channel(());
@@ -109,7 +112,9 @@ impl LogThread {
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         self.spawn(async move { drop(sender.send(task.await)) });
-        (receiver.await).unwrap_or_else(|_| Err(Error::outcome_unknown("the node is stopping")))
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(Error::outcome_unknown("the node is stopping")))
     }
 
     pub(crate) async fn stop(&self) {
@@ -141,6 +146,18 @@ fn build_runtimes() -> io::Result<(Runtime, Runtime)> {
     Ok((raft, network.enable_all().build()?))
 }
 
+/// What an admitted instance of Raft leaves to the next one, if it has stopped only to change the lease.
+struct Admission {
+    rejoin: Rejoin,
+    /// The vote and the end of the log, after a final flush.
+    log_state: (Option<Vote>, Option<LogId>),
+    was_leader: bool,
+}
+
+fn get_log_state(wal: &Wal) -> (Option<Vote>, Option<LogId>) {
+    (wal.get_vote(), wal.get_last_log_id())
+}
+
 /// Runs Raft until `stop`. A failure of the disk stops only Raft, which then starts again as it
 /// would in a new process: from the log files, and under the rejoin rule.
 async fn run_log(
@@ -156,16 +173,22 @@ async fn run_log(
     tokio::spawn(freshness::answer_waiters(context.clone()));
     let mut stopped = std::pin::pin!(async move { drop(stop.wait_for(|&stop| stop).await) });
     let run_with_restarts = async {
+        let (mut lease, mut admission) = (health::MIN_LEASE, None);
         loop {
             let mut peer_log = None;
-            if let Err(error) = run_consensus(context, &applier, opened).await {
+            let result = run_consensus(context, &applier, opened, &mut lease, &mut admission).await;
+            if let Err(error) = result {
+                if error.kind() == io::ErrorKind::QuotaExceeded {
+                    context.has_quota_error.store(true, Ordering::Relaxed);
+                }
                 context.set_recovery_cause(Some(RecoveryCause::StorageFailure(error.to_string())));
                 tokio::time::sleep(RESTART_DELAY).await;
+                seeds::apply_requested_seeds(context);
                 if is_unreadable_log(&error) {
                     peer_log = Box::pin(fetch_peer_log(context)).await;
                 }
             }
-            opened = OpenLog::reopen(context, &applier, peer_log).await;
+            opened = OpenLog::reopen(context, &applier, admission.is_none(), peer_log).await;
         }
     };
     tokio::select! {
@@ -176,26 +199,44 @@ async fn run_log(
     stop_consensus(context).await;
 }
 
-/// Runs one instance of Raft until it fails or a restart is requested.
+/// Runs one instance of Raft until it fails, a restart is requested, or `lease` has to change. It uses
+/// up `admission`, and sets it only in the last case.
 async fn run_consensus(
     context: &Arc<Context>,
     applier: &Arc<Applier>,
     opened: io::Result<OpenLog>,
+    lease: &mut Duration,
+    admission: &mut Option<Admission>,
 ) -> io::Result<()> {
+    let previous = admission.take();
     let OpenLog { wal, guard } = opened?;
-    let consensus = Arc::new(Consensus::start(context, applier.clone(), wal).await?);
-    (context.required_version).raise(context.store.get_cluster_version())?;
+    // A log that has reopened unchanged has every vote and entry that the node acknowledged.
+    let previous = previous.filter(|previous| previous.log_state == get_log_state(&wal));
+    let rejoin = previous.as_ref().map(|previous| previous.rejoin.clone());
+    let consensus =
+        Arc::new(Consensus::start(context, applier.clone(), wal, *lease, rejoin).await?);
+    context
+        .required_version
+        .raise(context.store.get_cluster_version())?;
     context.consensus.store(Some(consensus.clone()));
     let (failure_sender, admission_failure) = oneshot::channel();
+    let (lease_sender, new_lease) = oneshot::channel();
     let run_tasks = async {
         tokio::join!(
             async {
-                if let Err(error) = admission::run_admission(context, &consensus).await {
+                if let Some(previous) = previous {
+                    admission::start_voting(context, &consensus, previous.was_leader).await;
+                } else if let Err(error) = admission::run_admission(context, &consensus).await {
                     return drop(failure_sender.send(error));
                 }
                 tokio::join!(
+                    async {
+                        lease_sender
+                            .send(health::wait_for_new_lease(context, consensus.lease).await)
+                            .ok()
+                    },
                     member_history::record_unknown_removals(context),
-                    report_delivery::send_report_to_members(context, &consensus),
+                    report_delivery::maintain_reports(context, &consensus),
                     view::compare_memberships(context, &consensus),
                     view::maintain_sole_voter_marker(context)
                 );
@@ -205,24 +246,41 @@ async fn run_consensus(
             branch::compare_branches(context, &consensus),
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
+            health::monitor_disk(context, &consensus),
             leadership::resign_when_stalled(context, &consensus),
             leadership::resign_when_slow(context, &consensus),
             failover::run_failure_detector(context, &consensus),
+            crate::arrival::monitor_outages(context, &consensus),
         )
     };
     let result = tokio::select! {
         cause = view::maintain_view(context, &consensus) => Err(io::Error::other(cause)),
         Ok(error) = admission_failure => Err(error),
         () = consensus.restart_requested.notified() => Ok(()),
+        Ok(new_lease) = new_lease => {
+            *lease = new_lease;
+            Ok(())
+        }
+        () = seeds::follow_requested_seeds(context) => Ok(()),
         _ = run_tasks => Ok(()),
     };
+    let keeps_admission = *lease != consensus.lease && context.get_recovery_cause().is_none();
+    let was_leader = context.view.borrow().leader == Some(context.get_replica());
     stop_consensus(context).await;
+    if keeps_admission && consensus.wal.flush().await.is_ok() {
+        *admission = Some(Admission {
+            rejoin: consensus.rejoin.lock().clone(),
+            log_state: get_log_state(&consensus.wal),
+            was_leader,
+        });
+    }
     crate::host::spawn_blocking(|| drop(guard)).await?;
     result
 }
 
 async fn stop_consensus(context: &Context) {
     context.set_recovery_cause(Some(RecoveryCause::Starting));
+    health::set_is_disk_stalled(context, false);
     context.view.send_modify(|view| view.leader = None);
     *context.transfer_progress.lock() = None;
     context.gossip.set_next_index(None);

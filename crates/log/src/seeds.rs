@@ -1,4 +1,4 @@
-//! Refuses seeds with which a member could found or revive a separate cluster.
+//! Refuses seeds with which a member could found or revive a separate cluster, and applies new ones.
 //!
 //! A node with an empty directory and no seeds founds a cluster. Nodes with disks from before a
 //! growth learn of it only from a seed. [`crate::witnesses`] checks the seeds at a membership change.
@@ -15,19 +15,19 @@ use crate::admin::make_precondition_error;
 use crate::context::Context;
 use crate::markers::Marker;
 use crate::raft_types::StoredMembership;
-use crate::state_machine::get_checkpoint_state;
+use crate::state_machine::{SnapshotData, get_checkpoint_state};
 use crate::transport::{NodeDescription, NodeDetails, Peer};
 use crate::wal::Wal;
 
 /// Fails if the seeds name no other node, although the checkpoint and `wal` end with several voters.
 pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Result<()> {
-    if context.iter_peer_seeds().next().is_some()
+    if !context.list_peer_seeds().is_empty()
         || Marker::SoleVoter.is_present(&context.config.directory)?
     {
         return Ok(());
     }
     let checkpoint = get_checkpoint_state(&context.store)?
-        .into_snapshot(None)
+        .into_snapshot(SnapshotData::Local)
         .meta;
     let logged = wal.map(|wal| wal.list_memberships(checkpoint.last_log_id.next_index()));
     let membership = logged
@@ -48,6 +48,26 @@ pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Resul
     Ok(())
 }
 
+/// Makes the requested seeds current, and returns whether that has changed them.
+pub(crate) fn apply_requested_seeds(context: &Context) -> bool {
+    let requested = context.requested_seed_urls.borrow().clone();
+    context
+        .seed_urls
+        .send_if_modified(|urls| std::mem::replace(urls, requested) != *urls)
+}
+
+/// Applies new seeds, and returns if that happens before the node is admitted. The caller must then
+/// restart the admission without polling it again, so that no admission mixes two lists.
+pub(crate) async fn follow_requested_seeds(context: &Context) {
+    let mut requests = context.requested_seed_urls.subscribe();
+    while !(apply_requested_seeds(context) && context.get_recovery_cause().is_some()) {
+        requests
+            .changed()
+            .await
+            .expect("the context has the sender");
+    }
+}
+
 /// Fails if a seed of `participants` is silent, and may belong to a successor of `membership`.
 pub(crate) async fn check_seeds_for_recovery(
     context: &Arc<Context>,
@@ -57,7 +77,7 @@ pub(crate) async fn check_seeds_for_recovery(
     let urls = BTreeSet::from_iter(participants.iter().map(|node| node.member.url.clone()));
     let nodes = describe_nodes(context, &urls).await;
     let mut seed_urls = BTreeSet::new();
-    for details in nodes.into_values().filter_map(|(_, details)| details) {
+    for (_, details) in nodes.into_values() {
         seed_urls.extend(details.seed_urls);
     }
     for voter in membership
@@ -83,7 +103,7 @@ pub(crate) async fn check_seeds_for_recovery(
     }
     Err(make_precondition_error(format!(
         "the seeds {} do not answer, and may be members that were added later; start them, or \
-         if they are not members, remove them from --seeds of every node and restart it",
+         if they are not members, remove them from the seeds of every node",
         silent_seeds.join(", ")
     )))
 }
@@ -92,7 +112,7 @@ pub(crate) async fn check_seeds_for_recovery(
 pub(crate) async fn describe_nodes(
     context: &Arc<Context>,
     urls: &BTreeSet<String>,
-) -> BTreeMap<String, (NodeDescription, Option<NodeDetails>)> {
+) -> BTreeMap<String, (NodeDescription, NodeDetails)> {
     let describe = async |url: &String| {
         let node = Peer::at_url(context, url).describe_with_details().await;
         Some((url.clone(), node.ok()?))

@@ -6,14 +6,16 @@ use std::time::{Duration, Instant};
 use openraft::LinearizerOption;
 use tidegate_core::Error;
 
+use crate::arrival::{Arrival, CommandPositions, LogTime};
 use crate::batch::{BatchPart, CommandBatch};
-use crate::checksums::{ChecksumState, report_checksums};
-use crate::consensus::{Consensus, LEADER_LEASE};
+use crate::checksums::report_checksums;
+use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
 use crate::raft_types::{Proposal, Raft, to_position};
 use crate::record_exchange::report_record;
+use crate::repeats::report_outcomes;
 use crate::transport::{Confirmation, Request, RequestError, Response};
 use crate::{catch_up, health, membership, replication, transfer};
 
@@ -21,7 +23,10 @@ pub(crate) async fn handle_request(
     context: &Arc<Context>,
     request: Request,
 ) -> Result<Response, RequestError> {
-    let consensus = (context.consensus.load_full()).ok_or(RequestError::Recovering)?;
+    let consensus = context
+        .consensus
+        .load_full()
+        .ok_or(RequestError::Recovering)?;
     let raft = &consensus.raft;
     Ok(match request {
         Request::Append(request) => consensus.handle_append(context, request).await?,
@@ -56,7 +61,14 @@ pub(crate) async fn handle_request(
         Request::CatchUp { vote, target } => {
             catch_up::handle_catch_up(context, &consensus, vote, target).await?
         }
-        Request::Forward(batch) => commit_batch(context, batch).await?,
+        Request::Forward(batch) => commit_batch(context, batch, Vec::new()).await?,
+        Request::ForwardWithPositions(batch, positions) => {
+            commit_batch(context, batch, positions).await?
+        }
+        Request::FetchPosition => {
+            let now = crate::host::read_boot_time();
+            Response::Position(context.local_clock.locate_time(now))
+        }
         Request::Confirm { is_urgent } => {
             Response::Confirmed(confirm_commit(context, &consensus, is_urgent).await?)
         }
@@ -80,7 +92,9 @@ pub(crate) async fn handle_request(
             Response::Done
         }
         Request::StoreNodeReport { url, report } => {
-            (context.member_history).send_modify(|history| history.insert_report(&url, &report));
+            context
+                .member_history
+                .send_modify(|history| history.insert_report(&url, &report));
             Response::Done
         }
         Request::FlushCommit(log_id) => {
@@ -118,19 +132,15 @@ pub(crate) async fn handle_request(
         Request::FetchEntries { after } => {
             Response::Entries(catch_up::read_committed_entries(&consensus, after).await?)
         }
-        // Rows that may be wrong must not spread.
-        Request::FetchCheckpointOffer
-            if context.checksums.get_state() != ChecksumState::Consistent =>
-        {
-            return Err(Error::unavailable(
-                "the node's rows differ from another replica's or from the saved ones",
-            )
-            .into());
+        Request::Difference(request) => {
+            Response::Difference(transfer::serve_request(context, &consensus, request).await?)
         }
         Request::FetchCheckpointOffer => {
+            context.checksums.check_transferable()?;
             Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
         }
         Request::FetchChecksums => report_checksums(context)?,
+        Request::FetchOutcomes(request) => report_outcomes(context, &consensus, request).await?,
         Request::FetchFreeMemory => Response::FreeMemory(context.health.get_free_memory_bytes()),
         Request::FindMemoryShortage { needed_bytes } => {
             Response::MemoryShortage(health::find_memory_shortage(context, needed_bytes).await)
@@ -156,20 +166,35 @@ async fn commit_rejoin_entry(raft: &Raft, entry: Proposal) -> Result<Response, R
     Ok(Response::Rejoined(to_position(log_id)))
 }
 
-async fn commit_batch(context: &Context, batch: CommandBatch) -> Result<Response, RequestError> {
+async fn commit_batch(
+    context: &Context,
+    batch: CommandBatch,
+    positions: CommandPositions,
+) -> Result<Response, RequestError> {
     if context.view.borrow().leader != Some(context.get_replica()) {
         return Err(RequestError::NotLeader);
     }
     let deadline = Instant::now() + FORWARD_TIMEOUT;
-    let outcome = (context.queue).push(BatchPart::Batch(batch), deadline, Waiter::Remote)?;
+    let now = crate::host::read_boot_time();
+    let create_arrival = |(index, mut position): (usize, LogTime)| {
+        position.is_fault_start |= position.is_anchored() && context.is_delayed(position);
+        (index, Arrival::from_position(position, now))
+    };
+    let arrivals = positions.into_iter().map(create_arrival).collect();
+    let outcome =
+        context
+            .queue
+            .push(BatchPart::Batch(batch), arrivals, deadline, Waiter::Remote)?;
     let stopped = |_| Error::outcome_unknown("the leader stopped before the result was known");
     let results = outcome.await.map_err(stopped)??;
-    let epoch = context.identity.get_applied_epoch();
-    Ok(Response::from_results(
-        context.required_version.get(),
-        epoch,
-        results,
-    ))
+    Ok(match context.identity.get_applied_term() {
+        (epoch, 0) => Response::Committed { epoch, results },
+        (epoch, term) => Response::CommittedInTerm {
+            epoch,
+            term,
+            results,
+        },
+    })
 }
 
 /// Raft's read index: waits until a quorum has acknowledged a message sent after this call, and
@@ -181,7 +206,7 @@ async fn confirm_commit(
 ) -> Result<Confirmation, RequestError> {
     let read_index = LinearizerOption::new(Some(Duration::ZERO), is_urgent)
         // The next heartbeat waits for the reply to the previous one.
-        .with_wait_timeout(2 * LEADER_LEASE);
+        .with_wait_timeout(2 * consensus.lease);
     let confirmed = consensus.raft.ensure_linearizable(read_index).await;
     confirmed.map_err(|_| RequestError::NotLeader)?;
     Ok(Confirmation {

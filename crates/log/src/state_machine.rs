@@ -1,6 +1,5 @@
 //! Applies committed entries to the row store, whose checkpoints serve as Raft's snapshots.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,25 +10,38 @@ use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, CollectionId, Watermark};
-use tidegate_store::{Checkpoint, Checksum, Store, StoreWriter};
+use tidegate_core::{ClusterVersion, CollectionId, Command, Timestamp, Watermark};
+use tidegate_store::difference::SourceState;
+use tidegate_store::{Checksum, Store, StoreWriter};
 
 use crate::apply_policy::ApplyPolicy;
+use crate::arrival::ChangedKeys;
 use crate::context::Context;
 use crate::host::read_boot_time;
-use crate::identity::EpochStart;
+use crate::identity::{EpochStart, Identity};
 use crate::member_history::MemberHistory;
 use crate::raft_types::{
     CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
 };
-use crate::rejoin::get_epoch;
+use crate::rejoin::split_term;
+use crate::repeats::Repeats;
+use crate::transfer::{check_rows_complete, encode_incomplete_state, strip_incomplete_tag};
 use crate::{ReplicatedLog, TIMING_TARGET};
 
 const STATE_FORMAT_VERSION: u32 = 1;
+/// The format from cluster version 4, which has the terms between the state and the checksum.
+const TERM_STATE_FORMAT_VERSION: u32 = 2;
 
-/// The directory of a downloaded checkpoint, or `None` for the local one, which peers download by
-/// themselves.
-pub(crate) type SnapshotData = Option<PathBuf>;
+/// Where the rows of a snapshot are.
+pub(crate) enum SnapshotData {
+    /// In the store. Peers fetch them by themselves.
+    Local,
+    /// In the store and the complete spool.
+    Difference,
+    /// In the downloaded checkpoint in this directory.
+    Files(PathBuf),
+}
+
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 
 /// The log's part of a row checkpoint.
@@ -39,6 +51,9 @@ pub(crate) struct AppliedState {
     pub(crate) last_applied: Option<LogId>,
     membership: StoredMembership,
     pub(crate) epoch_starts: Vec<EpochStart>,
+    /// The term of `last_applied` within its epoch, or 0 below cluster version 4.
+    #[serde(skip)]
+    token_term: u32,
 }
 
 impl AppliedState {
@@ -49,19 +64,51 @@ impl AppliedState {
 
     /// From cluster version 3, the checksum of the rows in memory follows the state.
     fn decode_with_checksum(bytes: &[u8]) -> io::Result<(Self, Option<Checksum>)> {
+        if let Some(previous) = strip_incomplete_tag(bytes) {
+            return Ok((Self::decode(previous)?, None));
+        }
         if bytes.is_empty() {
             return Ok((Self::default(), None));
         }
         match postcard::take_from_bytes::<u32>(bytes).map_err(io::Error::other)? {
-            (STATE_FORMAT_VERSION, rest) => {
-                let (state, trailer) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            (version @ (STATE_FORMAT_VERSION | TERM_STATE_FORMAT_VERSION), rest) => {
+                let (mut state, mut trailer): (Self, _) =
+                    postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                if version == TERM_STATE_FORMAT_VERSION {
+                    let terms;
+                    (terms, trailer) =
+                        postcard::take_from_bytes(trailer).map_err(io::Error::other)?;
+                    state.set_terms(terms);
+                }
                 Ok((state, postcard::from_bytes(trailer).ok()))
             }
             (version, _) => Err(io::Error::other(format!(
                 "the checkpoint's log state has format version {version}; \
-                 expected {STATE_FORMAT_VERSION}"
+                 expected at most {TERM_STATE_FORMAT_VERSION}"
             ))),
         }
+    }
+
+    fn get_terms(&self) -> (u32, Vec<u32>) {
+        let recovered_terms = self.epoch_starts.iter().map(|start| start.recovered_term);
+        (self.token_term, recovered_terms.collect())
+    }
+
+    fn set_terms(&mut self, (token_term, recovered_terms): (u32, Vec<u32>)) {
+        self.token_term = token_term;
+        for (start, term) in self.epoch_starts.iter_mut().zip(recovered_terms) {
+            start.recovered_term = term;
+        }
+    }
+
+    fn get_epoch(&self) -> u32 {
+        self.epoch_starts.last().map_or(0, |start| start.epoch)
+    }
+
+    /// Call this before the rows of this state become visible.
+    fn publish_history(&self, identity: &Identity) {
+        identity.set_epoch_starts(&self.epoch_starts);
+        identity.set_applied_term(self.get_epoch(), self.token_term);
     }
 
     pub(crate) fn into_snapshot(self, data: SnapshotData) -> Snapshot {
@@ -116,18 +163,26 @@ struct Inner {
     policy: ApplyPolicy,
     /// The remaining collections of a start with a load mismatch.
     suspect_collections: Vec<CollectionId>,
+    /// The log state of the checkpoints while the rows are incomplete.
+    incomplete_log_state: Vec<u8>,
 }
 
 impl Applier {
-    pub(crate) fn new(context: Arc<Context>, writer: StoreWriter) -> io::Result<Self> {
+    pub(crate) fn new(context: Arc<Context>, mut writer: StoreWriter) -> io::Result<Self> {
+        ReplicatedLog::finish_transfer(&context.config, &mut writer)?;
         let (state, saved_checksum) = decode_checkpoint(&context.store)?;
         if let Some(cluster_id) = state.cluster_id {
             context.identity.adopt_cluster_id(cluster_id);
         }
-        context.identity.set_epoch_starts(&state.epoch_starts);
+        state.publish_history(&context.identity);
+        if context.store.get_applied_timestamp() > Timestamp::ZERO {
+            context.write_history.lock().record_unknown_changes(None);
+        }
         let has_load_mismatch =
             saved_checksum.is_some_and(|saved| saved != writer.compute_checksum());
-        (context.checksums).load_markers(&context.store, has_load_mismatch)?;
+        context
+            .checksums
+            .load_markers(&context.store, has_load_mismatch)?;
         let mut suspect_collections = Vec::new();
         if context.checksums.has_load_mismatch() {
             let snapshot = context.store.pin_latest();
@@ -137,6 +192,8 @@ impl Applier {
                     .map(|table| table.get_collection().id),
             );
         }
+        let checkpoint = context.store.get_checkpoint();
+        let incomplete_log_state = checkpoint.map_or(Vec::new(), |saved| saved.log_state.clone());
         Ok(Self {
             context,
             inner: Mutex::new(Inner {
@@ -144,6 +201,7 @@ impl Applier {
                 state,
                 policy: ApplyPolicy::default(),
                 suspect_collections,
+                incomplete_log_state,
             }),
             checkpoint_lock: Mutex::new(()),
             generation: AtomicU64::new(0),
@@ -177,20 +235,15 @@ impl Applier {
         self.inner.lock().state.last_applied
     }
 
-    /// Does not block, and returns false while the writer is in use.
-    pub(crate) fn has_result(&self, request_id: [u8; 16]) -> bool {
-        (self.inner.try_lock()).is_some_and(|inner| inner.writer.has_result(request_id))
-    }
-
-    /// Blocks while the writer is in use.
-    pub(crate) fn retain_completed_requests(&self, request_ids: &mut BTreeSet<[u8; 16]>) {
-        let inner = self.inner.lock();
-        request_ids.retain(|&id| inner.writer.is_request_completed(id));
-    }
-
-    /// Blocks while the writer is in use.
-    pub(crate) fn record_log_purge(&self) {
-        self.inner.lock().writer.record_log_purge();
+    /// Sets the `results` of `repeats` from their outcomes.
+    pub(crate) fn build_repeat_results(&self, repeats: &Repeats, results: &mut CommandResults) {
+        for (&index, repeat) in repeats {
+            results[index] = Command::decode(&repeat.command).and_then(|command| {
+                let writer = &self.inner.lock().writer;
+                writer.build_repeat_result(&command, repeat.request_id, repeat.outcome)
+            });
+        }
+        self.attach_refusal_watermarks(results);
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
@@ -204,13 +257,12 @@ impl Applier {
         let mut inner = self.inner.lock();
         let log_state = self.encode_state(&mut inner)?;
         let on_done = move |result| drop(sender.send(result));
-        (inner.writer).start_checkpoint(log_state, on_done);
+        inner.writer.start_checkpoint(log_state, on_done);
         drop(inner);
         let result = receiver.recv().map_err(io::Error::other)?;
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             // The node may be serving damaged rows. A restart verifies or replaces them.
-            tracing::error!(%error, "the row store is corrupt; stopping the process");
-            std::process::abort();
+            tidegate_store::request_restart(format!("the row store is corrupt: {error}"));
         }
         if result.is_err() {
             // Under a space alarm, no write would make the next one due.
@@ -231,13 +283,22 @@ impl Applier {
         Ok(())
     }
 
+    /// Pins the applied state for a receiver at `base`.
+    pub(crate) fn pin_source_state(&self, base: Timestamp) -> io::Result<SourceState> {
+        let mut inner = self.inner.lock();
+        let log_state = self.encode_state(&mut inner)?;
+        Ok(inner.writer.pin_source_state(base, log_state))
+    }
+
+    /// Fails while the rows are incomplete, because the state does not describe them.
     fn encode_state(&self, inner: &mut Inner) -> io::Result<Vec<u8>> {
+        check_rows_complete(&self.context)?;
         let Inner { writer, state, .. } = inner;
         state.cluster_id = self.context.identity.get_cluster_id();
-        let encoded = if self.context.required_version.get() >= ClusterVersion::V3 {
-            postcard::to_stdvec(&(STATE_FORMAT_VERSION, state, writer.compute_checksum()))
-        } else {
-            postcard::to_stdvec(&(STATE_FORMAT_VERSION, state))
+        let (terms, checksum) = (state.get_terms(), writer.compute_checksum());
+        let encoded = match state.token_term {
+            0 => postcard::to_stdvec(&(STATE_FORMAT_VERSION, state, checksum)),
+            _ => postcard::to_stdvec(&(TERM_STATE_FORMAT_VERSION, state, terms, checksum)),
         };
         encoded.map_err(io::Error::other)
     }
@@ -261,6 +322,7 @@ impl Applier {
         entries: Vec<EntryResponder<Types>>,
     ) -> io::Result<UnsentResults> {
         self.check_generation(generation)?;
+        check_rows_complete(&self.context)?;
         let mut unsent = None;
         for (entry, responder) in entries {
             send_results(unsent.take());
@@ -270,7 +332,8 @@ impl Applier {
                     "log entry {log_id} does not follow the last applied entry, {last_applied:?}"
                 )));
             }
-            unsent = responder.zip(Some(self.apply_entry(inner, entry)));
+            let results = self.apply_entry(inner, entry, responder.is_some());
+            unsent = responder.zip(Some(results));
         }
         self.end_obsolete_load_mismatch(inner);
         Ok(unsent)
@@ -283,42 +346,72 @@ impl Applier {
             return;
         }
         let snapshot = self.context.store.pin_latest();
-        if (inner.suspect_collections.iter()).all(|&id| snapshot.get_table(id).is_none()) {
+        if inner
+            .suspect_collections
+            .iter()
+            .all(|&id| snapshot.get_table(id).is_none())
+        {
             inner.suspect_collections.clear();
-            (self.context.checksums).clear_load_mismatch(&self.context.store);
+            self.context
+                .checksums
+                .clear_load_mismatch(&self.context.store);
             // A restart would find the same mismatch in the current checkpoint.
             self.context.store.request_checkpoint();
         }
     }
 
-    fn apply_entry(&self, inner: &mut Inner, entry: Entry) -> CommandResults {
+    /// Records `log_id` as applied, and publishes its epoch and term if they are new.
+    fn advance_state(&self, state: &mut AppliedState, log_id: LogId) {
+        let Context {
+            store, identity, ..
+        } = &*self.context;
+        let previous = state.last_applied.replace(log_id);
+        let (epoch, term) = split_term(get_term(&log_id));
+        let is_new_epoch = epoch > state.get_epoch();
+        if is_new_epoch {
+            state.epoch_starts.push(EpochStart {
+                epoch,
+                recovered_timestamp: store.get_applied_timestamp(),
+                recovered_term: split_term(previous.as_ref().map_or(0, get_term)).1,
+            });
+        }
+        let is_new_term =
+            term != state.token_term && store.get_cluster_version() >= ClusterVersion::V4;
+        if is_new_term {
+            state.token_term = term;
+        }
+        if is_new_epoch || is_new_term {
+            state.publish_history(identity);
+        }
+    }
+
+    /// `is_own_entry` is whether this process appended `entry` as the leader.
+    fn apply_entry(&self, inner: &mut Inner, entry: Entry, is_own_entry: bool) -> CommandResults {
         let Inner {
             writer,
             state,
             policy,
             ..
         } = inner;
-        state.last_applied = Some(entry.log_id);
-        let epoch = get_epoch(get_term(&entry.log_id));
-        if epoch > state.epoch_starts.last().map_or(0, |start| start.epoch) {
-            state.epoch_starts.push(EpochStart {
-                epoch,
-                recovered_timestamp: self.context.store.get_applied_timestamp(),
-            });
-            self.context.identity.set_epoch_starts(&state.epoch_starts);
-        }
+        self.advance_state(state, entry.log_id);
         match entry.payload {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
                 if let Some(agreed) = writer.find_checksum_timestamp(timestamp) {
                     self.context.checksums.history.record_sample(agreed, writer);
                 }
-                let commands: Vec<&[u8]> = batch.iter().collect();
+                let mut commands = Vec::with_capacity(batch.get_command_count());
+                commands.extend(batch.iter());
                 let started_at = read_boot_time();
-                (self.context.pacer).record_applied(started_at, &batch);
+                self.context.pacer.record_applied(started_at, &batch);
                 // Stored results outlast a repair of the rows, and no checksum covers them.
                 writer.set_divergent(self.context.checksums.is_divergent());
-                let mut results = writer.apply_commands(timestamp, &commands);
+                let mut changes = ChangedKeys::with_capacity(commands.len());
+                let mut results =
+                    writer.apply_commands(timestamp, &commands, |command, collection| {
+                        changes.add_command(command, collection)
+                    });
                 self.attach_refusal_watermarks(&mut results);
+                self.record_history(&changes, entry.log_id.index, is_own_entry);
                 let finished_at = read_boot_time();
                 policy.record_apply(started_at, finished_at);
                 let apply_us = (finished_at - started_at).as_micros();
@@ -327,10 +420,11 @@ impl Applier {
             }
             EntryPayload::Membership(membership) => {
                 let membership = StoredMembership::new(Some(entry.log_id), membership);
-                (self.context).merge_member_history(&MemberHistory::from_change(
-                    &state.membership,
-                    &membership,
-                ));
+                self.context
+                    .merge_member_history(&MemberHistory::from_change(
+                        &state.membership,
+                        &membership,
+                    ));
                 state.membership = membership;
             }
             EntryPayload::Normal(Proposal::Rejoin { .. } | Proposal::RejoinWithRecord { .. })
@@ -339,18 +433,91 @@ impl Applier {
         Vec::new()
     }
 
+    fn record_history(&self, changes: &ChangedKeys, index: u64, is_own_entry: bool) {
+        let (context, now) = (&self.context, read_boot_time());
+        let stall_start = context.arrival_clock.find_stall_start(now, now);
+        let receipt_time = context.receipt_times.take_time(index);
+        let mut history = context.write_history.lock();
+        match receipt_time {
+            _ if is_own_entry => history.record_entry(changes, now, stall_start),
+            Some(time) => history.record_entry(changes, time, None),
+            None => history.record_unknown_changes(None),
+        }
+    }
+
     /// A refusal is an answer from the applied state, which its session's later reads must cover.
     fn attach_refusal_watermarks(&self, results: &mut CommandResults) {
         for error in results
             .iter_mut()
             .filter_map(|result| result.as_mut().err())
         {
-            if !error.code.is_retryable()
-                && self.context.required_version.get() >= ClusterVersion::V3
-            {
+            if !error.code.is_retryable() {
                 error.watermark = Some(Watermark(self.context.store.get_applied_timestamp()));
             }
         }
+    }
+
+    /// Applies the complete spool.
+    fn install_difference(&self, generation: u64) -> io::Result<()> {
+        let _checkpoint_guard = self.checkpoint_lock.lock();
+        let mut inner = self.inner.lock();
+        self.check_generation(generation)?;
+        let Context {
+            checksums, store, ..
+        } = &*self.context;
+        let log_state = encode_incomplete_state(&self.encode_state(&mut inner)?);
+        let was_unverified = checksums.is_unverified();
+        checksums.mark_unverified(store)?;
+        inner.incomplete_log_state = log_state;
+        self.apply_spool(&mut inner).inspect_err(|_| {
+            if store.is_complete() && !was_unverified {
+                checksums.clear_unverified(store);
+            }
+        })
+    }
+
+    /// Continues an application of the spool that has failed, or waits for one that is running.
+    pub(crate) fn resume_difference(&self) -> io::Result<()> {
+        let _checkpoint_guard = self.checkpoint_lock.lock();
+        let mut inner = self.inner.lock();
+        match self.context.store.is_complete() {
+            true => Ok(()),
+            false => self.apply_spool(&mut inner),
+        }
+    }
+
+    fn apply_spool(&self, inner: &mut Inner) -> io::Result<()> {
+        let context = &*self.context;
+        let _download_guard = context.download_lock.lock();
+        let on_start = |timestamp, log_state: &[u8]| self.announce_copy(timestamp, log_state);
+        let directory = context.get_download_directory();
+        let result = inner
+            .writer
+            .apply_spool(&directory, &inner.incomplete_log_state, on_start);
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption())
+            && !context.store.is_complete()
+        {
+            // Neither state can be reached. A restart sets the files aside.
+            let cause = format!("a partly applied state transfer is corrupt: {error}");
+            tidegate_store::request_restart(cause);
+        }
+        inner.state = AppliedState::decode(&result?.log_state)?;
+        context.checksums.clear_load_mismatch(&context.store);
+        Ok(())
+    }
+
+    /// Must precede the first read of a peer's state at `timestamp`. Under the old epoch, that
+    /// would return an invalid token.
+    fn announce_copy(&self, timestamp: Timestamp, log_state: &[u8]) {
+        let context = &*self.context;
+        // The receiver has decoded the same bytes.
+        if let Ok(state) = AppliedState::decode(log_state) {
+            state.publish_history(&context.identity);
+        }
+        (context.write_history.lock()).record_unknown_changes(Some(read_boot_time()));
+        context
+            .checksums
+            .mark_copied(timestamp, context.required_version.get());
     }
 
     /// Replaces all state with the checkpoint in `directory`. The directory is removed, so that a
@@ -365,21 +532,16 @@ impl Applier {
         let mut may_have_copy = checksums.is_unverified();
         // The marker precedes the verification, because a start finishes an interrupted installation.
         checksums.mark_unverified(store)?;
-        // A read of the new rows under the old epoch would return an invalid token.
-        let publish_epochs = |checkpoint: &Checkpoint| {
-            // The verification has decoded the same bytes.
-            if let Ok(state) = AppliedState::decode(&checkpoint.log_state) {
-                self.context.identity.set_epoch_starts(&state.epoch_starts);
-            }
-        };
-        let installed = (inner.writer).install_verified_checkpoint(
+        let installed = inner.writer.install_verified_checkpoint(
             directory,
             |log_state, loaded| {
                 let result = ReplicatedLog::verify_checkpoint_rows(log_state, loaded);
-                (checksums.has_refused_checkpoint).store(result.is_err(), Ordering::Relaxed);
+                checksums
+                    .has_refused_checkpoint
+                    .store(result.is_err(), Ordering::Relaxed);
                 result.inspect(|()| may_have_copy = true)
             },
-            publish_epochs,
+            |checkpoint| self.announce_copy(checkpoint.timestamp, &checkpoint.log_state),
         );
         if let Err(error) = fs::remove_dir_all(directory) {
             tracing::debug!(%error, ?directory, "cannot remove the download directory");
@@ -432,13 +594,17 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         let entries: Vec<_> = entries.try_collect().await?;
         let (applier, generation) = (&self.applier, self.generation);
-        let delay =
-            (applier.inner.try_lock()).and_then(|mut inner| inner.writer.take_throttle_delay());
+        let delay = applier
+            .inner
+            .try_lock()
+            .and_then(|mut inner| inner.writer.take_throttle_delay());
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }
         if let Some(mut inner) = applier.inner.try_lock()
-            && (inner.policy).is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
+            && inner
+                .policy
+                .is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
         {
             send_results(applier.apply_entries(&mut inner, generation, entries)?);
             return Ok(());
@@ -455,9 +621,12 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
-        let directory = data.ok_or_else(|| io::Error::other("the snapshot has no directory"))?;
         let generation = self.generation;
-        let install = move |applier: &Applier| applier.install_checkpoint(generation, &directory);
+        let install = move |applier: &Applier| match data {
+            SnapshotData::Local => Err(io::Error::other("the snapshot has no rows")),
+            SnapshotData::Difference => applier.install_difference(generation),
+            SnapshotData::Files(directory) => applier.install_checkpoint(generation, &directory),
+        };
         self.applier.run_blocking(install).await
     }
 
@@ -473,13 +642,12 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     /// Returns the checkpoint that the retention task has already written, so a failed checkpoint
     /// never stops Raft.
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        Ok(get_checkpoint_state(&self.applier.context.store)?.into_snapshot(None))
+        Ok(get_checkpoint_state(&self.applier.context.store)?.into_snapshot(SnapshotData::Local))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidegate_core::Timestamp;
     use tidegate_store::{ChangeBatch, ChangeListener, StoreOptions};
 
     use super::*;
@@ -511,7 +679,9 @@ mod tests {
                 batch: Default::default(),
             }),
         };
-        (machine.apply(futures::stream::iter([Ok((entry, None))]))).await
+        machine
+            .apply(futures::stream::iter([Ok((entry, None))]))
+            .await
     }
 
     #[tokio::test]
@@ -529,7 +699,9 @@ mod tests {
     #[tokio::test]
     async fn a_checkpoint_whose_rows_lack_its_checksum_is_not_installed() {
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [source, applier] = (directories.each_ref()).map(|root| create_applier(root.path()));
+        let [source, applier] = directories
+            .each_ref()
+            .map(|root| create_applier(root.path()));
         let other_checksum = Checksum {
             rows: 1,
             ..Checksum::default()
@@ -583,7 +755,9 @@ mod tests {
     #[tokio::test]
     async fn the_epoch_of_a_checkpoint_is_known_before_its_rows_are_visible() {
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [source, applier] = (directories.each_ref()).map(|root| create_applier(root.path()));
+        let [source, applier] = directories
+            .each_ref()
+            .map(|root| create_applier(root.path()));
         let mut machine = StateMachine::new(source.clone());
         apply_tick(&mut machine, get_first_term(7), 0)
             .await
@@ -592,15 +766,21 @@ mod tests {
 
         let recorder = Arc::new(EpochRecorder(applier.context.clone(), Mutex::default()));
         let _subscription = applier.context.store.subscribe(recorder.clone());
-        (applier.install_checkpoint(0, &directories[0].path().join("rows"))).unwrap();
+        applier
+            .install_checkpoint(0, &directories[0].path().join("rows"))
+            .unwrap();
         assert_eq!(*recorder.1.lock(), Some(7));
     }
 
     #[tokio::test]
     async fn a_stopped_instance_installs_no_checkpoint() {
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [source, applier] = (directories.each_ref()).map(|root| create_applier(root.path()));
-        (apply_tick(&mut StateMachine::new(source.clone()), 1, 0).await).unwrap();
+        let [source, applier] = directories
+            .each_ref()
+            .map(|root| create_applier(root.path()));
+        apply_tick(&mut StateMachine::new(source.clone()), 1, 0)
+            .await
+            .unwrap();
         source.write_checkpoint().unwrap();
 
         let mut stopped = StateMachine::new(applier.clone());
@@ -610,7 +790,7 @@ mod tests {
             apply_tick(&mut successor, 1, index).await.unwrap();
         }
         let state = get_checkpoint_state(&source.context.store).unwrap();
-        let stale = state.into_snapshot(Some(directories[0].path().join("rows")));
+        let stale = state.into_snapshot(SnapshotData::Files(directories[0].path().join("rows")));
         let result = stopped.install_snapshot(&stale.meta, stale.snapshot).await;
         assert_eq!(applier.context.store.get_applied_timestamp(), Timestamp(2));
         assert!(result.is_err());

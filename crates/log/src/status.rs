@@ -1,5 +1,6 @@
 //! What the log reports about itself and its peers.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::Watermark;
 
 use crate::config::{Member, ReplicaId, format_node_id};
+use crate::health::DISK_STALL_TIMEOUT;
 use crate::markers::Marker;
 use crate::space::Resource;
 
@@ -66,8 +68,10 @@ pub enum RecoveryCause {
     CatchingUp,
     /// The node cannot read or write its disk. It keeps retrying.
     StorageFailure(String),
+    /// A flush of the log does not end.
+    DiskStalled,
     /// The node holds writes that the cluster lacks, such as after an operator proceeded without it.
-    Diverged,
+    LogForked,
 }
 
 impl fmt::Display for RecoveryCause {
@@ -88,13 +92,12 @@ impl fmt::Display for RecoveryCause {
             Self::AwaitingSeeds(urls) => write!(
                 formatter,
                 "waiting for an answer from the seeds {}; start them, or if they are not members, \
-                 remove them from --seeds of every node and restart it",
+                 remove them from the seeds of every node",
                 urls.join(", ")
             ),
             Self::BranchConflict(epochs) => write!(
                 formatter,
-                "the nodes have data from different forced recoveries ({}); upgrade any that \
-                 run a release before 0.3, and if the conflict remains, stop those of the \
+                "the nodes have data from different forced recoveries ({}); stop those of the \
                  abandoned epoch, then move their directories away and start them, or proceed \
                  without them",
                 Vec::from_iter(
@@ -112,7 +115,11 @@ impl fmt::Display for RecoveryCause {
             ),
             Self::CatchingUp => formatter.write_str("catching up with the log"),
             Self::StorageFailure(error) => write!(formatter, "storage failure: {error}"),
-            Self::Diverged => formatter.write_str(
+            Self::DiskStalled => write!(
+                formatter,
+                "the disk has stalled: a flush of the log has taken over {DISK_STALL_TIMEOUT:?}"
+            ),
+            Self::LogForked => formatter.write_str(
                 "the data directory holds writes that the current epoch does not have; stop the \
                  node, move the directory away and start it again",
             ),
@@ -126,14 +133,14 @@ pub(crate) fn format_node_ids<'a>(replicas: impl IntoIterator<Item = &'a Replica
     node_ids.join(", ")
 }
 
-/// The progress of a checkpoint download.
+/// The progress of a state transfer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransferProgress {
-    /// The replica that sends the checkpoint.
+    /// The replica whose state is copied.
     pub source: ReplicaId,
     /// Bytes on the local disk, those of an earlier attempt included.
     pub received_bytes: u64,
-    /// The size of the checkpoint.
+    /// The size of the missing rows, which grows while they are listed.
     pub total_bytes: u64,
     /// The time left at the rate so far.
     pub remaining_time: Option<Duration>,
@@ -154,6 +161,8 @@ pub struct LogStatus {
     pub is_voter: bool,
     /// Why `is_voter` is false.
     pub recovery_cause: Option<RecoveryCause>,
+    /// The shortest recent round trip to each other member that answers.
+    pub round_trips: BTreeMap<ReplicaId, Duration>,
     /// The checkpoint download in progress.
     pub transfer: Option<TransferProgress>,
     /// Log entries known to be committed that this node has not applied.

@@ -52,7 +52,9 @@ impl ClusterView {
 /// Returns whether `membership` has the replica of `member` at its URL. A sole voter may have moved.
 pub(crate) fn is_listed(membership: &StoredMembership, member: &Member) -> bool {
     membership.voter_ids().eq([member.replica])
-        || (membership.get_node(&member.replica)).is_some_and(|listed| listed.url == member.url)
+        || membership
+            .get_node(&member.replica)
+            .is_some_and(|listed| listed.url == member.url)
 }
 
 /// Returns whether `replicas` include a majority of the voters, of both sets during a change.
@@ -103,9 +105,12 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
             Ok(()) => return "Raft stopped".into(),
             Err(fatal) => return fatal.to_string(),
         }
-        let has_diverged = context.get_recovery_cause() == Some(RecoveryCause::Diverged);
+        let is_log_forked = context.get_recovery_cause() == Some(RecoveryCause::LogForked);
         let next_index = metrics.last_log_index.map_or(0, |index| index + 1);
-        (context.gossip).set_next_index((!has_diverged).then_some(next_index));
+        let can_take_entries = !is_log_forked && !context.health.is_disk_stalled();
+        context
+            .gossip
+            .set_next_index(can_take_entries.then_some(next_index));
         let voter_sets = metrics.membership_config.membership().get_joint_config();
         wal.set_is_sole_voter(
             voter_sets
@@ -174,7 +179,7 @@ async fn compare_with_member(
     if let Ok((node, details)) = peer.describe_with_details().await
         && node.cluster_id == context.identity.get_cluster_id()
     {
-        if let Some(url) = find_report_url(&member.url, &node, details.as_ref(), own) {
+        if let Some(url) = find_report_url(&member.url, &node, &details, own) {
             report_fork(Peer::at_url(context, &url), own.clone()).await;
         } else if own.0.leader.is_none() && !is_listed(&node.membership, &context.config.member) {
             adopt_newer_membership(context, &node.membership);
@@ -187,10 +192,14 @@ fn find_leader(metrics: &RaftMetrics<Types>, contact_timeout: Duration) -> Optio
     let is_recent = |time: openraft::TokioInstant| time.elapsed() < contact_timeout;
     let is_current = if leader == metrics.id {
         let is_sole_voter = metrics.membership_config.voter_ids().eq([leader]);
-        let has_quorum = (metrics.last_quorum_acked).is_none_or(|time| is_recent(*time));
+        let has_quorum = metrics
+            .last_quorum_acked
+            .is_none_or(|time| is_recent(*time));
         metrics.state.is_leader() && (is_sole_voter || has_quorum)
     } else {
-        (metrics.last_leader_contact).is_some_and(|time| is_recent(*time))
+        metrics
+            .last_leader_contact
+            .is_some_and(|time| is_recent(*time))
     };
     (metrics.vote.committed && is_current).then_some(leader)
 }

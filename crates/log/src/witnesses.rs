@@ -33,7 +33,10 @@ impl WitnessCheck {
         let membership = context.view.borrow().membership.clone();
         let voter_sets = membership.membership().get_joint_config();
         let current_voter_urls = BTreeMap::from_iter(
-            (voter_sets.first().into_iter().flatten())
+            voter_sets
+                .first()
+                .into_iter()
+                .flatten()
                 .filter_map(|replica| Some((*replica, membership.get_node(replica)?.url.clone()))),
         );
         let urls = BTreeSet::from_iter(
@@ -43,31 +46,31 @@ impl WitnessCheck {
                 .cloned(),
         );
         let mut nodes = describe_nodes(context, &urls).await;
-        let stopped_voters = (current_voter_urls.iter())
+        let stopped_voters = current_voter_urls
+            .iter()
             .filter_map(|(&replica, url)| (!nodes.contains_key(url)).then_some(replica))
             .collect();
         let cluster_id = context.identity.get_cluster_id();
         nodes.retain(|_, (node, _)| node.cluster_id.or(cluster_id) == cluster_id);
         // A leaving voter may be the only one that has the last report of a stopped voter.
-        for details in nodes.values().filter_map(|(_, details)| details.as_ref()) {
-            (context.member_history).send_modify(|own| own.merge_reports(&details.member_history));
+        for (_, details) in nodes.values() {
+            context
+                .member_history
+                .send_modify(|own| own.merge_reports(&details.member_history));
         }
         nodes.retain(|url, (node, _)| voter_urls.get(&node.member.replica) == Some(url));
         let mut history = MemberHistory::from_membership(&membership);
         history.merge(&context.member_history.borrow());
-        for details in nodes.values().filter_map(|(_, details)| details.as_ref()) {
+        for (_, details) in nodes.values() {
             history.merge(&details.member_history);
         }
         let get_seed_urls = |url: &String| match nodes.get(url) {
-            Some((_, details)) => details.as_ref().map(|details| &details.seed_urls[..]),
-            None => Some(
-                history
-                    .get_report(url)
-                    .map_or(&[][..], |report| &report.seed_urls),
-            ),
+            Some((_, details)) => &details.seed_urls[..],
+            None => history
+                .get_report(url)
+                .map_or(&[][..], |report| &report.seed_urls),
         };
-        let mut alias_urls =
-            BTreeSet::from_iter(urls.iter().filter_map(get_seed_urls).flatten().cloned());
+        let mut alias_urls = BTreeSet::from_iter(urls.iter().flat_map(get_seed_urls).cloned());
         let records = history.memberships.get_records().values();
         for url in records
             .flat_map(|record| record.member_urls.values())
@@ -82,7 +85,7 @@ impl WitnessCheck {
         };
         let voters = voter_urls.into_iter().map(|(replica, url)| ProposedVoter {
             replica,
-            seeds: get_seed_urls(&url).map(|seeds| seeds.iter().map(resolve_seed).collect()),
+            seeds: get_seed_urls(&url).iter().map(resolve_seed).collect(),
             committed_membership: history
                 .get_report(&url)
                 .and_then(|report| report.committed_membership),
@@ -108,11 +111,10 @@ impl WitnessCheck {
         };
         let lacks_seed = |voter: &&ProposedVoter<String>| {
             self.running_voters.contains(&voter.replica)
-                && (voter.seeds.as_ref()).is_some_and(|seeds| {
-                    !seeds
-                        .values()
-                        .any(|url| *url != voter.url && is_counted(url))
-                })
+                && !voter
+                    .seeds
+                    .values()
+                    .any(|url| *url != voter.url && is_counted(url))
         };
         let replicas = BTreeSet::from_iter(
             self.voters
@@ -136,7 +138,7 @@ impl WitnessCheck {
 
     /// Fails if the change is unsafe while only `informed_voters` have stored it.
     pub(crate) fn check_witnesses(&self, informed_voters: &BTreeSet<ReplicaId>) -> Result<()> {
-        let Some(revivable) = (self.memberships).find_revivable_membership(
+        let Some(revivable) = self.memberships.find_revivable_membership(
             &self.current_voter_urls,
             &self.voters,
             informed_voters,
@@ -184,7 +186,8 @@ impl WitnessCheck {
     fn format_restart_advice(&self, replicas: &BTreeSet<ReplicaId>) -> String {
         let urls = Vec::from_iter(self.voters.iter().map(|voter| voter.url.as_str()));
         format!(
-            "restart {} (one at a time, or their `cluster up`) with --seeds {}",
+            "restart {} (one at a time, or their `cluster up`) with --seeds {}, or without a \
+             restart set those as `seeds` in their --config files",
             format_node_ids(replicas),
             urls.join(",")
         )

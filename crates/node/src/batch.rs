@@ -6,11 +6,14 @@ use smallvec::{SmallVec, smallvec};
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
 use tidegate_proto::{ScoreRowsRequest, SearchRequest, ShardSearchRequest, response};
+use tidegate_scheduler::record_interactive_requests;
 
 use crate::executor::Arrival;
-use crate::reads::{execute_search, start_searches};
-use crate::sharded::execute_routed_search;
+use crate::reads::start_searches;
 use crate::{Node, ResponseCharge};
+
+/// A larger write is part of an import, to which other paced work does not give way.
+const MAX_INTERACTIVE_WRITE_BYTES: usize = 20 << 10;
 
 /// The futures whose outputs together cover each request of a batch once.
 pub type BatchFutures = SmallVec<[BoxFuture<'static, BatchOutput>; 2]>;
@@ -61,14 +64,16 @@ impl BatchOutput {
     }
 
     /// Adds a small response.
-    pub(crate) fn push_body(&mut self, id: u64, body: response::Body) {
-        self.start_response(id).write_body(body);
+    pub(crate) fn push_response(&mut self, id: u64, write: impl FnOnce(ResponseWriter<'_>)) {
+        write(self.start_response(id));
         self.count_response();
     }
 
     pub(crate) fn push_error(&mut self, id: u64, error: Error) {
         self.error_codes.push(error.code);
-        self.push_body(id, response::Body::Error(error.into()));
+        self.push_response(id, |writer| {
+            writer.write_body(response::Body::Error(error.into()))
+        });
     }
 
     pub(crate) fn defer(
@@ -109,6 +114,10 @@ impl Node {
         smallvec![match kind {
             BatchKind::Write => {
                 let node = self.get_log_node().expect("only a log node batches writes");
+                let is_short = |request: &&EncodedRequest| {
+                    request.get_body().len() <= MAX_INTERACTIVE_WRITE_BYTES
+                };
+                record_interactive_requests(requests.iter().filter(is_short).count());
                 return node.start_writes(&requests);
             }
             BatchKind::Search if executor.should_refuse_read(Arrival::Framed) => {
@@ -118,13 +127,9 @@ impl Node {
                 }
                 ready(output).boxed()
             }
-            BatchKind::Search if matches!(self, Self::Index(_)) =>
-                start_searches(self, requests, execute_routed_search),
-            BatchKind::Search => start_searches::<SearchRequest>(self, requests, execute_search),
-            BatchKind::ShardSearch =>
-                start_searches::<ShardSearchRequest>(self, requests, execute_search),
-            BatchKind::ScoreRows =>
-                start_searches::<ScoreRowsRequest>(self, requests, execute_search),
+            BatchKind::Search => start_searches::<SearchRequest>(self, requests),
+            BatchKind::ShardSearch => start_searches::<ShardSearchRequest>(self, requests),
+            BatchKind::ScoreRows => start_searches::<ScoreRowsRequest>(self, requests),
         }]
     }
 }

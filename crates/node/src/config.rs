@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id};
+use tidegate_store::file::measure_disk;
 
 const LOG_DIRECTORY_NAME: &str = "log";
 
@@ -48,8 +49,8 @@ pub struct NodeConfig {
     pub thread_count: usize,
     /// Authenticates and encrypts the log's peer traffic.
     pub cluster_secret: Option<ClusterSecret>,
-    /// Bytes of log to keep for replicas that are behind.
-    pub log_retention_bytes: u64,
+    /// Bytes of log to keep for replicas that are down. By default the log grows during their outage.
+    pub log_retention_bytes: Option<u64>,
     /// The longest time for which deleted data stays in `data_directory`.
     pub deleted_data_retention: Duration,
     /// The API key and certificate authority with which reads are forwarded to other members.
@@ -94,10 +95,19 @@ impl NodeConfig {
     }
 
     pub(crate) fn build_log_config(&self) -> LogConfig {
+        let (retention_bytes, outage_retention_bytes) = match self.log_retention_bytes {
+            Some(size_bytes) => (size_bytes, 0),
+            None => (
+                LogConfig::DEFAULT_RETENTION_BYTES,
+                LogConfig::DEFAULT_OUTAGE_RETENTION_BYTES,
+            ),
+        };
+        let disk_bytes = measure_disk(&self.data_directory).total_bytes;
         LogConfig {
             seed_urls: self.seed_urls.clone(),
             cluster_secret: self.cluster_secret.clone(),
-            retention_bytes: self.log_retention_bytes,
+            retention_bytes: retention_bytes.min(disk_bytes / 8),
+            outage_retention_bytes,
             ..LogConfig::new(
                 self.data_directory.join(LOG_DIRECTORY_NAME),
                 self.member.clone(),

@@ -69,16 +69,16 @@ impl LogNode {
         let (log, topology) = (&self.replica.log, &self.sharding.topology);
         let (own_state, shard_state) = (log.get_checksum_state(), topology.get_checksum_state());
         let problem = match (own_state, shard_state) {
-            (ChecksumState::Divergent, _) if log.has_load_mismatch() => Some(format!(
+            (ChecksumState::ChecksumMismatch, _) if log.has_load_mismatch() => Some(format!(
                 "the node loaded other rows than it had saved, and does not serve them; {}",
                 match log.list_members().len() {
                     1 => "restore a backup into an empty data directory, or accept the rows as \
-                          docs/checksums.md describes"
+                          docs/internals/checksums.md describes"
                         .into(),
                     _ => self.rebuild_policy.describe_next_step(),
                 }
             )),
-            (ChecksumState::Divergent, _) => Some(format!(
+            (ChecksumState::ChecksumMismatch, _) => Some(format!(
                 "the node's rows differ from those of the majority; {}",
                 self.rebuild_policy.describe_next_step()
             )),
@@ -112,7 +112,7 @@ pub(crate) fn build_checksum_status(
     let state = match state {
         ChecksumState::Consistent => "consistent",
         ChecksumState::Disputed => "disputed",
-        ChecksumState::Divergent => "divergent",
+        ChecksumState::ChecksumMismatch => "divergent",
     };
     proto::ChecksumStatus {
         state: state.into(),

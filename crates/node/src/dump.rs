@@ -1,19 +1,32 @@
 //! Reads all rows of one or all collections at one watermark, for backups and exports.
+//!
+//! Rows leave in commit order, which is the same on every replica. A receiver that has the rows through
+//! some timestamp, from an earlier backup or an interrupted dump, can therefore ask any node for the
+//! rest. As in a [state transfer](tidegate_store::difference), deletes need no tombstones: the dump
+//! lists a fingerprint of every id, and the receiver drops the rows that are not listed.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, fixed64};
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
-use tidegate_core::{CollectionId, Error, Result, SessionToken, Watermark};
+use tidegate_core::{
+    ClusterIdentity, CollectionId, Error, Result, RowKey, SessionToken, Timestamp, VectorType,
+    Watermark,
+};
+use tidegate_filter::Scope;
 use tidegate_index::ReadTarget;
-use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, OnLag};
-use tidegate_store::{Snapshot, TableView};
+use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag};
+use tidegate_store::difference::compute_fingerprint;
+use tidegate_store::{Row, Slot, Snapshot, TableView};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::LogNode;
 use crate::gate::{GateOutcome, ReadRequirements};
-use crate::reads::{attach_token, build_no_cluster_error, copy_row};
+use crate::reads::{attach_token, build_no_cluster_error};
 
 /// Each dump keeps the row versions of its snapshot in memory.
 pub(crate) const MAX_CONCURRENT_DUMPS: usize = 4;
@@ -21,23 +34,50 @@ const RETRY_AFTER_MS: u32 = 1000;
 
 /// A message ends with the row that reaches this size.
 const MESSAGE_BYTES: usize = 1 << 20;
-/// An upper bound of the encoded size of a row beyond its id, vector and attributes.
-const ROW_OVERHEAD_BYTES: usize = 32;
+const LISTING_LENGTH: usize = MESSAGE_BYTES / size_of::<u64>();
+/// One pass over a collection sorts from this many rows to twice as many, at 16 bytes each.
+const SORTED_ROW_COUNT: usize = 4 << 20;
+
+/// A row's position in the order of a dump.
+type Position = (Timestamp, Slot);
+
+/// What a dump sends next. All but the header belong to the current collection.
+enum Phase {
+    Header,
+    /// Sorts the next rows after this position.
+    Sorting(Position),
+    /// Has rows from the last to the next, and the position after which others may remain.
+    Rows(Vec<Position>, Option<Position>),
+    Listing(RowKey),
+    End,
+}
 
 /// Yields the header and then the rows. Each step reads about 1 MiB, and may wait for the disk.
 pub struct Dump {
     snapshot: Snapshot,
-    collections: Vec<CollectionId>,
-    is_header_sent: bool,
+    identity: ClusterIdentity,
+    /// Each with the timestamp through which its rows are left out.
+    collections: Vec<(CollectionId, Timestamp)>,
+    /// The aliases that the header may show.
+    listed_aliases: HashSet<String>,
+    scope: Option<Scope>,
+    has_listing: bool,
     collection_index: usize,
-    next_slot: u32,
+    phase: Phase,
     _permit: OwnedSemaphorePermit,
 }
 
 impl LogNode {
-    /// Starts a dump once this node satisfies the request's read options.
-    pub async fn start_dump(&self, request: DumpRequest) -> Result<Dump> {
-        let mut requirements = ReadRequirements::parse(&request.options.unwrap_or_default())?;
+    /// Starts a dump once this node satisfies the request's read options. A dump of all collections
+    /// has those with a name or an alias that `is_listed` accepts.
+    pub async fn start_dump(
+        &self,
+        request: DumpRequest,
+        is_listed: impl Fn(&str) -> bool,
+    ) -> Result<Dump> {
+        let options = request.options.unwrap_or_default();
+        let scope = Scope::parse_field(&options.scope)?;
+        let mut requirements = ReadRequirements::parse(&options)?;
         if requirements.on_lag == OnLag::Auto {
             requirements.on_lag = OnLag::Wait;
         }
@@ -61,20 +101,40 @@ impl LogNode {
 
         // A view would keep every later expired version too. The row store is at least as new, and
         // its snapshot keeps only the versions that it shows.
+        let identity = self.replica.log.get_cluster_identity();
         let mut snapshot = self.replica.store.pin_latest();
+        if !snapshot.is_complete() {
+            return Err(Error::unavailable("the node is applying a state transfer"));
+        }
+        let identity = identity
+            .filter(|&identity| self.replica.log.get_cluster_identity() == Some(identity))
+            .ok_or_else(|| Error::unavailable("the node is changing its cluster or epoch"))?;
         let get_id = |table: TableView<'_>| table.get_collection().id;
+        let listed_aliases: HashSet<String> = snapshot
+            .list_tables()
+            .flat_map(|table| table.get_collection().aliases.clone())
+            .filter(|alias| is_listed(alias))
+            .collect();
         let collections: Vec<_> = match name {
             None => snapshot
                 .list_tables()
                 .filter(|table| !is_staging_name(&table.get_collection().name))
+                .filter(|table| {
+                    let collection = table.get_collection();
+                    is_listed(&collection.name)
+                        || collection.aliases.iter().any(|alias| is_listed(alias))
+                })
                 .map(get_id)
                 .collect(),
             Some(name) => {
                 let Some(table) = snapshot.find_table(name) else {
                     let watermark = Watermark(snapshot.get_timestamp());
-                    let identity = (self.replica.log.get_cluster_identity())
+                    let term = self
+                        .replica
+                        .log
+                        .get_read_term()
                         .ok_or_else(|| build_no_cluster_error(watermark))?;
-                    let token = SessionToken::extend(requirements.token, identity, watermark.0);
+                    let token = SessionToken::extend(requirements.token, term, watermark.0);
                     let error = Error::collection_not_found(name);
                     return Err(attach_token(error, token.encode(), watermark));
                 };
@@ -84,69 +144,244 @@ impl LogNode {
         if let [id] = collections[..] {
             snapshot.restrict_to_collection(id);
         }
+        let get_base = |id: CollectionId| {
+            let base = request.base_timestamps.get(&id.0.0);
+            (id, Timestamp(base.copied().unwrap_or(0)))
+        };
         Ok(Dump {
             snapshot,
-            collections,
-            is_header_sent: false,
+            identity,
+            collections: collections.into_iter().map(get_base).collect(),
+            listed_aliases,
+            scope,
+            has_listing: request.include_listing,
             collection_index: 0,
-            next_slot: 0,
+            phase: Phase::Header,
             _permit: permit,
         })
     }
 }
 
 impl Dump {
-    fn build_header(&self) -> DumpHeader {
-        let describe = |table: TableView<'_>| DumpedCollection {
-            name: table.get_collection().name.clone(),
-            dimension: table.get_collection().settings.dimension as u32,
-            metric: table.get_collection().settings.metric.to_string(),
-            index: table
-                .get_collection()
-                .index_kind
-                .map_or_else(String::new, |kind| kind.to_string()),
-            row_count: table.scan_slots().count() as u64,
+    /// Appends the next `DumpResponse` to `buffer`, or returns false after the last one.
+    pub fn encode_next_message(&mut self, buffer: &mut Vec<u8>) -> bool {
+        let start_length = buffer.len();
+        while buffer.len() == start_length {
+            let phase = std::mem::replace(&mut self.phase, Phase::End);
+            let Some(phase) = self.run_phase(phase, buffer) else {
+                return false;
+            };
+            self.phase = phase;
+        }
+        true
+    }
+
+    /// Appends at most one message to `buffer`, and returns the next phase.
+    fn run_phase(&mut self, phase: Phase, buffer: &mut Vec<u8>) -> Option<Phase> {
+        let mut message = DumpResponse {
+            collection_index: self.collection_index as u32,
+            ..DumpResponse::default()
         };
-        let tables = self
-            .collections
-            .iter()
-            .filter_map(|&id| self.snapshot.get_table(id));
+        let get_table = || {
+            self.snapshot
+                .get_table(self.collections[self.collection_index].0)
+        };
+        let next_phase = match phase {
+            Phase::End => return None,
+            Phase::Header => {
+                message.header = Some(self.build_header());
+                message.encode_raw(buffer);
+                return Some(self.start_collection());
+            }
+            Phase::Sorting(after) => {
+                let positions = self.iter_positions(get_table()?, after);
+                let (positions, is_complete) = sort_first_items(positions, SORTED_ROW_COUNT);
+                let last = positions.first().copied().filter(|_| !is_complete);
+                Some(Phase::Rows(positions, last))
+            }
+            Phase::Rows(positions, last) if positions.is_empty() => {
+                let listing = self.has_listing.then_some(Phase::Listing(RowKey(0)));
+                last.map(Phase::Sorting).or(listing)
+            }
+            Phase::Rows(mut positions, last) => {
+                buffer.reserve(MESSAGE_BYTES * 9 / 8);
+                message.encode_raw(buffer);
+                let (slots, mut row_count) = (positions.iter().rev().map(|&(_, slot)| slot), 0);
+                for (_, row) in get_table()?.read_rows_with_vectors(slots) {
+                    encode_row(row, buffer);
+                    row_count += 1;
+                    if buffer.len() >= MESSAGE_BYTES {
+                        break;
+                    }
+                }
+                positions.truncate(positions.len() - row_count);
+                Some(Phase::Rows(positions, last))
+            }
+            Phase::Listing(first_key) => {
+                let listing = message
+                    .listing
+                    .insert(self.list_ids(get_table()?, first_key));
+                let next_key = listing.last_key.checked_add(1);
+                message.encode_raw(buffer);
+                next_key.map(|key| Phase::Listing(RowKey(key)))
+            }
+        };
+        Some(next_phase.unwrap_or_else(|| {
+            self.collection_index += 1;
+            self.start_collection()
+        }))
+    }
+
+    fn start_collection(&self) -> Phase {
+        let collection = self.collections.get(self.collection_index);
+        collection.map_or(Phase::End, |&(_, base)| {
+            Phase::Sorting((base, Slot(u32::MAX)))
+        })
+    }
+
+    fn is_in_scope(&self, table: TableView<'_>, slot: Slot) -> bool {
+        self.scope.iter().all(|scope| {
+            let row = table.get_row(slot);
+            row.is_some_and(|row| row.attributes.matches(scope.get_filter()))
+        })
+    }
+
+    /// Returns the positions of the rows that follow `after`, in no particular order.
+    fn iter_positions(
+        &self,
+        table: TableView<'_>,
+        after: Position,
+    ) -> impl Iterator<Item = Position> {
+        let get_position = move |slot| Some((table.get_lifetime(slot)?.commit_timestamp, slot));
+        let positions = table.scan_slots().filter_map(get_position);
+        positions.filter(move |&position| position > after && self.is_in_scope(table, position.1))
+    }
+
+    fn list_ids(&self, table: TableView<'_>, first_key: RowKey) -> IdListing {
+        let (mut fingerprints, mut last_key) = (Vec::new(), u64::MAX);
+        let slots = table.scan_by_key(first_key).map(|(_, slot)| slot);
+        for (_, row) in table.read_rows(slots.filter(|&slot| self.is_in_scope(table, slot))) {
+            let key = RowKey::from_id(row.id).0;
+            if key > last_key {
+                return IdListing {
+                    last_key,
+                    fingerprints,
+                };
+            }
+            fingerprints.push(compute_fingerprint(row.id, table.get_timestamp(), 0));
+            if fingerprints.len() == LISTING_LENGTH {
+                last_key = key;
+            }
+        }
+        IdListing {
+            last_key: u64::MAX,
+            fingerprints,
+        }
+    }
+
+    fn build_header(&self) -> DumpHeader {
+        let describe = |&(id, base): &(CollectionId, Timestamp)| {
+            let table = self.snapshot.get_table(id)?;
+            let (collection, mut row_count, mut omitted_row_count) = (table.get_collection(), 0, 0);
+            for (timestamp, _) in self.iter_positions(table, (Timestamp::ZERO, Slot(0))) {
+                row_count += 1;
+                omitted_row_count += u64::from(timestamp <= base);
+            }
+            Some(DumpedCollection {
+                id: id.0.0,
+                name: collection.name.clone(),
+                aliases: collection
+                    .aliases
+                    .iter()
+                    .filter(|&alias| self.listed_aliases.contains(alias))
+                    .cloned()
+                    .collect(),
+                vector_type: collection.settings.vector_type.to_string(),
+                text_attributes: collection.text_attributes.clone(),
+                dimension: collection.settings.dimension as u32,
+                metric: collection.settings.metric.to_string(),
+                index: collection
+                    .index_kind
+                    .map_or_else(String::new, |kind| kind.to_string()),
+                row_count,
+                omitted_row_count,
+            })
+        };
         DumpHeader {
             watermark: self.snapshot.get_timestamp().0,
-            collections: tables.map(describe).collect(),
+            collections: self.collections.iter().filter_map(describe).collect(),
+            cluster_id: self.identity.cluster_id,
+            epoch: self.identity.epoch,
+            has_listing: self.has_listing,
+            ..DumpHeader::default()
         }
     }
 }
 
-impl Iterator for Dump {
-    type Item = DumpResponse;
+/// Returns the smallest of the distinct `items` in descending order, and whether those are all. It
+/// returns at least `count` unless they are all, and holds at most twice as many.
+fn sort_first_items<T: Ord + Copy>(items: impl Iterator<Item = T>, count: usize) -> (Vec<T>, bool) {
+    let (mut first_items, mut bound) = (Vec::new(), None);
+    for item in items {
+        if bound.is_some_and(|bound| item >= bound) {
+            continue;
+        }
+        first_items.push(item);
+        if first_items.len() == 2 * count {
+            bound = Some(*first_items.select_nth_unstable(count).1);
+            first_items.truncate(count);
+        }
+    }
+    first_items.sort_unstable_by(|left, right| right.cmp(left));
+    (first_items, bound.is_none())
+}
 
-    fn next(&mut self) -> Option<DumpResponse> {
-        let mut message = DumpResponse::default();
-        if !std::mem::replace(&mut self.is_header_sent, true) {
-            message.header = Some(self.build_header());
-            return Some(message);
-        }
-        while message.rows.is_empty() {
-            let table = self
-                .snapshot
-                .get_table(*self.collections.get(self.collection_index)?)?;
-            message.collection_index = self.collection_index as u32;
-            let mut size_bytes = 0;
-            for (slot, row) in table.read_rows_with_vectors(self.next_slot..table.get_slot_count())
-            {
-                size_bytes += ROW_OVERHEAD_BYTES
-                    + row.id.len()
-                    + row.vector.get_size_bytes()
-                    + row.attributes.len();
-                message.rows.push(copy_row(row, true));
-                if size_bytes >= MESSAGE_BYTES {
-                    self.next_slot = slot + 1;
-                    return Some(message);
-                }
+/// Appends `row` as an element of `DumpResponse.rows`. The generated code would copy each field
+/// twice, and the vector one component at a time.
+fn encode_row(row: Row<'_>, buffer: &mut Vec<u8>) {
+    let vector = match row.vector.get_type() {
+        VectorType::Float32 => row.vector.read_bytes(),
+        VectorType::Float16 => row
+            .vector
+            .read()
+            .iter()
+            .flat_map(|value| value.to_le_bytes())
+            .collect(),
+    };
+    let attributes = row.attributes.read();
+    let fields = [row.id.as_bytes(), &vector, attributes.as_bytes()];
+    let measure_field = |field: &[u8]| 1 + encoded_len_varint(field.len() as u64) + field.len();
+    let timestamp = row.commit_timestamp.0;
+    let length =
+        fields.map(measure_field).iter().sum::<usize>() + fixed64::encoded_len(4, &timestamp);
+    encode_key(3, WireType::LengthDelimited, buffer);
+    encode_varint(length as u64, buffer);
+    for (number, field) in (1..).zip(fields) {
+        encode_key(number, WireType::LengthDelimited, buffer);
+        encode_varint(field.len() as u64, buffer);
+        buffer.extend_from_slice(field);
+    }
+    fixed64::encode(4, &timestamp, buffer);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::sort_first_items;
+
+    #[test]
+    fn repeated_passes_yield_every_item_once_and_in_order() {
+        let mut sorted = Vec::new();
+        loop {
+            let after = sorted.last().copied();
+            let items = (0..1000).map(|index| index * 37 % 1000);
+            let (next, is_complete) =
+                sort_first_items(items.filter(|&item| Some(item) > after), 16);
+            assert!(next.len() < 32 && (is_complete || next.len() >= 16));
+            sorted.extend(next.iter().rev());
+            if is_complete {
+                break;
             }
-            (self.collection_index, self.next_slot) = (self.collection_index + 1, 0);
         }
-        Some(message)
+        assert_eq!(sorted, Vec::from_iter(0..1000));
     }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidegate_client::{Client, ClientOptions, ClusterBinding, ConnectionOptions, Route};
-use tidegate_core::priority::is_bulk_thread;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{ReadOperation, WriteOperation, WriteResponse};
+use tidegate_scheduler::WorkClass;
 use uuid::Uuid;
 
 use crate::NodeConfig;
@@ -89,15 +89,19 @@ impl Forwarder {
     /// Has a log node commit `request`, with an id from `create_request_id` unless it has one.
     pub(crate) async fn proxy_write<W: WriteOperation>(
         &self,
-        request: W,
+        mut request: W,
         create_request_id: impl Fn() -> Uuid + Sync,
     ) -> Result<WriteResponse> {
+        let has_scope = !request.get_options_mut().scope.is_empty();
         let answer = self
             .get_client(Traffic::Writes)
             .await?
             .write_with_id_generator(request, &Route::Any, create_request_id)
             .await;
-        answer.map_err(hide_credential_error)
+        answer.map_err(|error| match error.code {
+            ErrorCode::PermissionDenied if has_scope => error,
+            _ => hide_credential_error(error),
+        })
     }
 
     /// Stops the requests to the nodes `node_ids`, for fault injection.
@@ -108,7 +112,7 @@ impl Forwarder {
     }
 
     async fn get_client(&self, traffic: Traffic) -> Result<Client> {
-        if is_bulk_thread() {
+        if WorkClass::Bulk.is_current() {
             // Only the first poll of a large request runs there. The client's tasks would stay.
             tokio::task::yield_now().await;
         }

@@ -8,6 +8,8 @@
 //! role coordinates the searches that it receives.
 
 mod batch;
+mod cluster_file;
+mod collection_metrics;
 mod config;
 mod counters;
 mod divergence;
@@ -16,22 +18,26 @@ mod executor;
 mod forwarding;
 pub mod gate;
 mod index_node;
+mod keys;
 mod log_node;
 mod monitor;
 mod node;
 mod purge;
 mod reader;
 mod reads;
+mod repair;
 mod replay;
 mod replica;
 mod response_memory;
 mod restore;
 mod sharded;
 mod space;
+mod startup;
 mod status;
 mod writes;
 
 pub use batch::{BatchFutures, BatchOutput};
+pub use collection_metrics::{CollectionMetrics, RequestKind};
 pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;
 pub use divergence::quarantine_divergent_files;
@@ -41,3 +47,5 @@ pub use log_node::LogNode;
 pub use node::{Node, NodeFaults, wrap_result};
 pub use response_memory::{ResponseAccount, ResponseCharge};
 pub use space::{SpaceFaults, SpaceStatus};
+pub use startup::StartingNode;
+pub use tidegate_store::disk::get_disk_statistics;

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidegate_client::ClusterBinding;
+use tidegate_core::validation::validate_collection_name;
 use tidegate_proto::{
-    CommitRestoreRequest, CreateCollectionRequest, DeleteCollectionRequest, GetLayoutRequest,
-    HeartbeatRequest, PullChangesRequest, PurgeNodeRequest, request, response,
+    CreateCollectionRequest, GetLayoutRequest, HeartbeatRequest, PullChangesRequest,
+    PurgeNodeRequest, request, response,
 };
+use tidegate_store::LoadProgress;
 use tokio::sync::Semaphore;
 
 use crate::counters::Limiter;
@@ -20,13 +22,13 @@ use crate::forwarding::Forwarder;
 use crate::node::{answer_read, refuse_role, wrap_result};
 use crate::purge::{self, answer_purge};
 use crate::reader::Reader;
-use crate::reads::{ClientRead, LocalRead, SearchRead};
+use crate::reads::{ClientRead, LocalRead};
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
 use crate::sharded::{self, LinkSettings, Sharding};
-use crate::space::{self, DiskUsage, LayoutMemory, Space};
+use crate::space::{self, LayoutMemory, Space};
 use crate::writes::{LogWrite, MAX_THROTTLED_WRITES, WriteAdmission};
-use crate::{NodeConfig, NodeFaults, monitor};
+use crate::{NodeConfig, NodeFaults, RequestKind, monitor};
 
 /// A node that holds the log and the rows. Its methods may be called from any tokio runtime.
 pub struct LogNode {
@@ -48,13 +50,14 @@ pub struct LogNode {
 }
 
 impl LogNode {
-    pub(crate) async fn start(mut config: NodeConfig) -> io::Result<Arc<Self>> {
-        let disk = DiskUsage::measure(&config.data_directory);
-        config.log_retention_bytes = config.log_retention_bytes.min(disk.total_bytes / 8);
+    pub(crate) async fn start(
+        mut config: NodeConfig,
+        progress: Arc<LoadProgress>,
+    ) -> io::Result<Arc<Self>> {
         let task_config = config.clone();
         let (node, layout_memory) = tokio::task::spawn_blocking(move || {
             let layout_memory = LayoutMemory::load_file(&config.data_directory);
-            let replica = Replica::start(&config, layout_memory.get_timestamp())?;
+            let replica = Replica::start(&config, layout_memory.get_timestamp(), &progress)?;
             let log = replica.log.clone();
             let get_cluster_id = move || Some(log.get_cluster_identity()?.cluster_id);
             config.forwarding.cluster = Some(ClusterBinding::from_node(get_cluster_id));
@@ -96,20 +99,23 @@ impl LogNode {
     pub(crate) async fn execute(self: &Arc<Self>, request: request::Body) -> response::Body {
         use request::Body;
         match request {
-            Body::Search(request) => self.execute_search(request).await,
-            Body::BatchSearch(request) if request.searches.is_empty() => {
-                self.execute_read(request).await
-            }
-            Body::BatchSearch(request) => self.execute_search(request).await,
             Body::Count(request) => self.execute_read(request).await,
             Body::Scan(request) => self.execute_read(request).await,
             Body::Get(request) => self.execute_read(request).await,
             Body::GetCollection(request) => self.execute_read(request).await,
             Body::ListCollections(request) => self.execute_read(request).await,
-            Body::Write(request) => self.execute_write(request).await,
+            Body::Write(request) => {
+                if validate_collection_name(&request.collection).is_ok() {
+                    self.reader
+                        .request_counter
+                        .record_request(&request.collection, RequestKind::Write);
+                }
+                self.execute_write(request).await
+            }
             Body::CreateCollection(request) => wrap_result::<CreateCollectionRequest>(
                 Box::pin(self.commit_creation(request)).await,
             ),
+            Body::UpdateCollection(request) => self.execute_write(request).await,
             Body::RebuildIndex(request) => self.execute_write(request).await,
             Body::Status(_) => response::Body::Status(self.get_status()),
             // Boxed, so that the future of a search stays small.
@@ -117,28 +123,18 @@ impl LogNode {
         }
     }
 
-    async fn execute_control(&self, request: request::Body) -> response::Body {
+    async fn execute_control(self: &Arc<Self>, request: request::Body) -> response::Body {
         use request::Body;
         let topology = &self.sharding.topology;
         match request {
-            Body::DeleteCollection(request) => {
-                let collection = request.collection.clone();
-                let result = self.commit(request).await;
-                if result.is_ok() {
-                    tracing::info!(collection, "deleted a collection");
-                }
-                wrap_result::<DeleteCollectionRequest>(result)
-            }
-            Body::CommitRestore(request) => {
-                let collections =
-                    Vec::from_iter(request.collections.iter().map(|entry| entry.name.clone()));
-                let replace = request.replace;
-                let result = self.commit(request).await;
-                if result.is_ok() {
-                    tracing::info!(?collections, replace, "restored collections");
-                }
-                wrap_result::<CommitRestoreRequest>(result)
-            }
+            Body::SetAlias(request) => self.execute_write(request).await,
+            Body::DeleteAlias(request) => self.execute_write(request).await,
+            Body::DeleteCollection(request) => self.execute_write(request).await,
+            Body::CommitRestore(request) => self.execute_write(request).await,
+            Body::CreateKey(request) => self.execute_write(request).await,
+            Body::DeleteKey(request) => self.execute_write(request).await,
+            Body::ListKeys(request) => self.execute_read(request).await,
+            Body::FindKey(request) => self.execute_read(request).await,
             Body::PullChanges(request) => {
                 wrap_result::<PullChangesRequest>(self.sharding.pull_changes(request).await)
             }
@@ -152,7 +148,7 @@ impl LogNode {
                 response::Body::GetPlacement(topology.get_placement(&request.collection))
             }
             Body::PurgeNode(request) => {
-                wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
+                wrap_result::<PurgeNodeRequest>(answer_purge(&**self, request).await)
             }
             Body::ExchangeReports(request) => {
                 response::Body::ExchangeReports(topology.exchange_reports(request))
@@ -162,13 +158,16 @@ impl LogNode {
     }
 
     pub(crate) fn set_faults(&self, faults: NodeFaults) {
-        (self.replica.engine).set_indexing_delay(faults.indexing_delay);
+        self.replica
+            .engine
+            .set_indexing_delay(faults.indexing_delay);
         *self.space.faults.lock() = faults.space;
         self.replica.log.set_faults(faults.log);
     }
 
     /// Hands over leadership and stops the log and the indexes.
     pub(crate) async fn shutdown(&self) {
+        self.replica.repairs.stop();
         self.replica.log.shutdown().await;
         let engine = Arc::clone(&self.replica.engine);
         if let Err(error) = tokio::task::spawn_blocking(move || engine.shutdown()).await {
@@ -176,19 +175,12 @@ impl LogNode {
         }
     }
 
-    async fn execute_search<R: SearchRead>(self: &Arc<Self>, request: R) -> response::Body {
-        if self.reader.coordinator.has_routes() {
-            // Boxed, so that the future of a local search stays small.
-            return wrap_result::<R>(Box::pin(self.reader.coordinate(request)).await);
-        }
-        self.execute_read(request).await
-    }
-
     async fn execute_read<R: LocalRead>(self: &Arc<Self>, request: R) -> response::Body {
         answer_read::<R>(ClientRead::new(self, request)).await
     }
 
     async fn execute_write<W: LogWrite>(&self, request: W) -> response::Body {
-        wrap_result::<W>(self.commit(request).await)
+        // Each caller up to the HTTP handler would copy this future of several KiB.
+        wrap_result::<W>(Box::pin(self.commit(request)).await)
     }
 }

@@ -10,6 +10,7 @@ use tidegate_index::EngineStatus;
 use tidegate_log::NodeReport;
 
 use crate::LogNode;
+use crate::cluster_file::save_cluster_id;
 use crate::reader::RateSample;
 use crate::replay::ReplayProgress;
 use crate::replica::Replica;
@@ -33,19 +34,25 @@ pub(crate) async fn run(node: Weak<LogNode>) {
     while let Some(node) = node.upgrade() {
         let now = Instant::now();
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
-        (node.reader.executor.index_node_reads_per_second)
-            .store(node.sharding.get_max_reads_per_second(), Ordering::Relaxed);
+        node.write_admission
+            .set_index_node_cores(node.sharding.find_min_ingest_cores());
 
         let replica = &node.replica;
         let watermark = replica.engine.get_watermark();
         if watermark.covers(marker.0) {
             marker = (replica.store.get_applied_timestamp(), now);
         }
-        (replica.has_shared_backlog).store(
+        replica.has_shared_backlog.store(
             has_been_ready && is_backlog_shared(replica),
             Ordering::Relaxed,
         );
         let is_ready = replica.is_ready();
+        if is_ready
+            && !has_been_ready
+            && let Some(identity) = replica.log.get_cluster_identity()
+        {
+            save_cluster_id(identity.cluster_id, node.data_directory.clone());
+        }
         has_been_ready |= is_ready;
         let backlog = if is_ready {
             0
@@ -72,7 +79,7 @@ pub(crate) async fn run(node: Weak<LogNode>) {
         });
         record_lagging_collections(&node, now - marker.1 >= INTERVAL, sharded_backlogs);
         drop(node);
-        tokio::time::sleep(INTERVAL).await;
+        tidegate_log::host::sleep_until_next_period(INTERVAL).await;
     }
 }
 
@@ -83,7 +90,9 @@ fn is_backlog_shared(replica: &Replica) -> bool {
     }
     let mut peers = replica.log.get_peer_reports();
     peers.retain(|peer| peer.is_voter && peer.age < MAX_REPORT_AGE);
-    let lagging_peers = (peers.iter()).filter(|peer| peer.report.lag_ms >= MIN_SHARED_LAG_MS);
+    let lagging_peers = peers
+        .iter()
+        .filter(|peer| peer.report.lag_ms >= MIN_SHARED_LAG_MS);
     2 * lagging_peers.count() >= peers.len()
         && replica.engine.get_status().backlog_rows >= MIN_BACKLOG_ROWS
 }
@@ -105,7 +114,9 @@ fn record_lagging_collections(node: &LogNode, is_behind: bool, mut names: BTreeS
 /// Returns the collection with the oldest large backlog. One indexer serves all collections, so
 /// that backlog delays the others.
 pub(crate) fn find_lagging_collection(status: EngineStatus) -> Option<String> {
-    (status.indexes.into_iter())
+    status
+        .indexes
+        .into_iter()
         .filter(|index| {
             index.backlog_rows >= MIN_BACKLOG_ROWS && index.watermark.0 > Timestamp::ZERO
         })
@@ -115,14 +126,14 @@ pub(crate) fn find_lagging_collection(status: EngineStatus) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use tidegate_log::{LogConfig, Member};
+    use tidegate_log::Member;
     use tidegate_proto::{BuildVersion, HeartbeatRequest, IndexNodeReport};
 
     use super::*;
     use crate::{NodeConfig, NodeRole};
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn a_log_node_is_busy_while_an_index_node_has_many_reads() {
+    async fn bulk_writes_follow_the_rate_that_an_index_node_reports() {
         let directory = tempfile::tempdir().unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -137,34 +148,31 @@ mod tests {
             seed_urls: Vec::new(),
             thread_count: 1,
             cluster_secret: None,
-            log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+            log_retention_bytes: None,
             deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
             forwarding: Default::default(),
             shard_api_key: None,
         };
-        let node = LogNode::start(config).await.unwrap();
-        for (reads_per_second, is_busy) in [(1000, true), (999, false)] {
+        let node = LogNode::start(config, Default::default()).await.unwrap();
+        for ingest_cores in [Some(0.5), None] {
             let request = HeartbeatRequest {
                 report: Some(IndexNodeReport {
                     node_id: "i0".to_owned(),
                     url: url.clone(),
                     zone: "a".to_owned(),
-                    reads_per_second,
-                    build: Some(BuildVersion {
-                        max_cluster_version: 3,
-                        ..Default::default()
-                    }),
+                    ingest_cores,
+                    build: Some(BuildVersion::get_current()),
                     ..Default::default()
                 }),
                 ..Default::default()
             };
             let deadline = Instant::now() + Duration::from_secs(60);
-            while node.reader.executor.is_busy() != is_busy {
+            while node.write_admission.find_ingest_cores() != ingest_cores.map(f64::from) {
                 let response = node.sharding.topology.answer_heartbeat(request.clone());
                 let error = response.await.err();
                 assert!(
                     Instant::now() < deadline,
-                    "is_busy is not {is_busy} at {reads_per_second} reads/s; heartbeat error: {error:?}"
+                    "the rate is not {ingest_cores:?}; heartbeat error: {error:?}"
                 );
                 tokio::time::sleep(INTERVAL).await;
             }

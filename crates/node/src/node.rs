@@ -1,12 +1,10 @@
 //! A node in either role.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::ready;
 use futures::{FutureExt, TryFutureExt};
-use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{ClusterVersion, Error, Result};
 use tidegate_log::{LogFaults, ReplicatedLog, format_node_id};
 use tidegate_proto::{
@@ -15,8 +13,8 @@ use tidegate_proto::{
 
 use crate::counters::Limiter;
 use crate::executor::{Arrival, Executor};
-use crate::reads::{FramedSearch, Read, execute_read};
-use crate::{IndexNode, LogNode, NodeConfig, NodeMetrics, NodeRole};
+use crate::reads::{FramedSearch, Read, answer_search, execute_read};
+use crate::{IndexNode, LogNode, NodeMetrics};
 
 /// A running node. Its methods may be called from any tokio runtime.
 #[derive(Clone)]
@@ -42,8 +40,10 @@ pub struct NodeFaults {
 
 impl NodeFaults {
     pub(crate) fn list_blocked_nodes(&self) -> Vec<String> {
-        let replicas = (self.log.blocked_inbound).union(&self.log.blocked_outbound);
-        (replicas.copied().map(format_node_id))
+        let replicas = self.log.blocked_inbound.union(&self.log.blocked_outbound);
+        replicas
+            .copied()
+            .map(format_node_id)
             .chain(self.blocked_index_nodes.iter().cloned())
             .collect()
     }
@@ -57,19 +57,19 @@ macro_rules! dispatch {
         }
     };
 }
+pub(crate) use dispatch;
 
 impl Node {
-    /// Opens the data directory and starts the node. It then catches up in the background.
-    pub async fn start(config: NodeConfig) -> io::Result<Self> {
-        match config.role {
-            NodeRole::Log => LogNode::start(config).await.map(Self::Log),
-            NodeRole::Index { .. } => IndexNode::start(config).map(Self::Index),
-        }
-    }
-
     /// Executes any request.
     pub async fn execute(&self, request: request::Body) -> response::Body {
         match request {
+            request::Body::Search(request) => answer_search(self, request).await,
+            // An index node passes an empty batch to a log node.
+            request::Body::BatchSearch(request)
+                if !request.searches.is_empty() || matches!(self, Self::Log(_)) =>
+            {
+                answer_search(self, request).await
+            }
             request::Body::ShardSearch(mut request) => {
                 answer_read::<ShardSearchRequest>(request.take_read(self)).await
             }
@@ -87,11 +87,6 @@ impl Node {
             return Err(executor.shed_read());
         }
         Ok(())
-    }
-
-    /// Returns the priority of a thread that starts to work on a costly request.
-    pub fn get_bulk_priority(&self) -> ThreadPriority {
-        self.get_executor().get_bulk_priority()
     }
 
     pub(crate) fn get_executor(&self) -> &Arc<Executor> {

@@ -1,8 +1,12 @@
 //! Removes deleted data from the disks: periodically on each node, and on request on all of them.
 //!
-//! A node purges three times in each retention period. The first purge after a delete erases the
-//! row and seals the log segment that wrote it, and the second one removes that segment. The log
-//! in between lets a replica that was down briefly catch up without a state transfer.
+//! A node purges its log three times in each retention period. The first purge after a delete seals
+//! the log segment that wrote the row, and the second one removes that segment. The log in between
+//! lets a replica that was down briefly catch up without a state transfer. Rows and indexes meet the
+//! same deadline with every second purge, which halves the pages that a large store rewrites.
+//!
+//! A periodic purge yields to searches for a quarter of its interval. What remains then runs as
+//! ingest work, as a requested purge does from its start.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -10,9 +14,10 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use futures::future::join_all;
-use tidegate_core::{Error, Result, Timestamp};
+use tidegate_core::{Command, Error, Result, Timestamp};
 use tidegate_log::{format_node_id, is_older_than};
 use tidegate_proto::{PurgeNodeRequest, PurgeNodeResponse};
+use tidegate_scheduler::run_with_promotion;
 use tidegate_store::file::sync_directory;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -32,19 +37,28 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) trait Purge: Send + Sync + 'static {
     /// Removes what was deleted through `timestamp` or the applied timestamp, whichever is later.
     /// Log segments and quarantined files stay until they are `min_age` old.
+    /// See [`run_with_promotion`] for `promotion_time`.
     fn purge_files(
         &self,
         timestamp: Timestamp,
         min_age: Duration,
+        promotion_time: Instant,
     ) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Does only the part of [`purge_files`](Self::purge_files) that concerns the log, if the node has one.
+    fn purge_log(&self, _min_age: Duration) -> impl Future<Output = io::Result<()>> + Send {
+        std::future::ready(Ok(()))
+    }
 }
 
 pub(crate) async fn answer_purge(
     node: &impl Purge,
     request: PurgeNodeRequest,
 ) -> Result<PurgeNodeResponse> {
-    let purged = node.purge_files(Timestamp(request.timestamp), Duration::ZERO);
-    (purged.await).map_err(|error| Error::unavailable(error.to_string()))?;
+    let purged = node.purge_files(Timestamp(request.timestamp), Duration::ZERO, Instant::now());
+    purged
+        .await
+        .map_err(|error| Error::unavailable(error.to_string()))?;
     tracing::info!(request.timestamp, "purged deleted data on request");
     Ok(PurgeNodeResponse {})
 }
@@ -61,6 +75,7 @@ pub(crate) fn run_periodically<N: Purge>(
         let _ = fs::File::create_new(&marker);
         // The jitter keeps replicas from purging together.
         let interval = (retention / 3).mul_f64(rand::random_range(0.8..0.95));
+        let mut are_rows_due = true;
         loop {
             sleep(retention / 120).await;
             let Some(node) = node.upgrade() else { return };
@@ -68,7 +83,18 @@ pub(crate) fn run_periodically<N: Purge>(
                 continue;
             }
             let started_at = SystemTime::now();
-            let result = node.purge_files(Timestamp::ZERO, retention / 4).await;
+            let promotion_time = Instant::now() + interval / 4;
+            let result = match are_rows_due {
+                true => {
+                    node.purge_files(Timestamp::ZERO, retention / 4, promotion_time)
+                        .await
+                }
+                false => node.purge_log(retention / 4).await,
+            };
+            // After a failure or a delay, no time is left to skip the rows.
+            are_rows_due = !are_rows_due
+                || result.is_err()
+                || !started_at.elapsed().is_ok_and(|elapsed| elapsed < interval);
             let record_purge = |()| fs::File::create(&marker)?.set_modified(started_at);
             if let Err(error) = result.and_then(record_purge) {
                 tracing::warn!(%error, "cannot purge deleted data; retrying");
@@ -78,7 +104,19 @@ pub(crate) fn run_periodically<N: Purge>(
 }
 
 impl Purge for LogNode {
-    async fn purge_files(&self, timestamp: Timestamp, min_age: Duration) -> io::Result<()> {
+    async fn purge_log(&self, min_age: Duration) -> io::Result<()> {
+        match self.replica.store.get_applied_timestamp() {
+            Timestamp::ZERO => Ok(()),
+            _ => self.replica.log.purge_files(min_age).await,
+        }
+    }
+
+    async fn purge_files(
+        &self,
+        timestamp: Timestamp,
+        min_age: Duration,
+        promotion_time: Instant,
+    ) -> io::Result<()> {
         let replica = self.replica.clone();
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         while replica.store.get_applied_timestamp() < timestamp {
@@ -103,7 +141,7 @@ impl Purge for LogNode {
                 .and(engine.purge_files())
                 .and(remove_quarantines(&directory, min_age, is_rebuilt))
         };
-        spawn_blocking(purge).await?
+        spawn_blocking(move || run_with_promotion("purge", promotion_time, purge)).await?
     }
 }
 
@@ -116,7 +154,9 @@ pub(crate) fn remove_quarantines(
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if (QUARANTINE_PREFIXES.iter()).any(|prefix| name.starts_with(prefix))
+        if QUARANTINE_PREFIXES
+            .iter()
+            .any(|prefix| name.starts_with(prefix))
             && entry.file_type()?.is_dir()
             && is_older_than(&entry.path(), min_age)
         {
@@ -134,29 +174,17 @@ pub(crate) fn remove_quarantines(
 impl LogNode {
     /// Removes from every node's disk what was deleted before this call. Returns each node's id and
     /// result.
-    ///
-    /// A slow or paused node can forward the duplicate of an earlier write after the others have
-    /// purged, and the log then holds its rows again. So the members purge a second time, after
-    /// every node has answered.
     pub async fn purge_cluster(&self) -> Result<Vec<(String, Result<()>)>> {
-        let mut results = self.purge_remaining_nodes(Vec::new()).await?;
-        let members = self.replica.log.list_members();
-        let member_ids =
-            Vec::from_iter(members.iter().map(|member| format_node_id(member.replica)));
-        let node_ids = Vec::from_iter(results.iter().map(|(node_id, _)| node_id.clone()));
-        results.retain(|(node_id, result)| result.is_err() || !member_ids.contains(node_id));
-        let mut results = self.purge_remaining_nodes(results).await?;
-        results.sort_by_cached_key(|(node_id, _)| node_ids.iter().position(|id| id == node_id));
-        Ok(results)
-    }
-
-    /// Purges the nodes that are not in `results` through the current commit timestamp, and adds them.
-    async fn purge_remaining_nodes(
-        &self,
-        mut results: Vec<(String, Result<()>)>,
-    ) -> Result<Vec<(String, Result<()>)>> {
-        let log = &self.replica.log;
-        let confirmation = log.confirm_commit_timestamp(Instant::now() + CATCH_UP_TIMEOUT);
+        let (log, deadline) = (&self.replica.log, Instant::now() + CATCH_UP_TIMEOUT);
+        // A duplicate that the leader appended before it applied the first copy has rows, and may be
+        // uncommitted. This command follows it in the log, and is always refused.
+        let _ = log
+            .submit(
+                Command::create_outcome_query(None, "").encode().into(),
+                deadline,
+            )
+            .await;
+        let confirmation = log.confirm_commit_timestamp(deadline);
         let request = PurgeNodeRequest {
             timestamp: confirmation.await?.0,
         };
@@ -171,15 +199,16 @@ impl LogNode {
             };
             (node_id, result.map(drop))
         };
+        let mut results = Vec::<(String, Result<()>)>::new();
         // This node catches up in its own purge, and can learn of further nodes by that.
         loop {
             let members = log.list_members().into_iter();
             let index_nodes = self.sharding.list_index_nodes().1.into_iter();
-            let nodes: Vec<_> = (members
-                .map(|member| (format_node_id(member.replica), member.url)))
-            .chain(index_nodes.map(|node| (node.node_id, node.url)))
-            .filter(|(node_id, _)| results.iter().all(|(purged_id, _)| purged_id != node_id))
-            .collect();
+            let nodes: Vec<_> = members
+                .map(|member| (format_node_id(member.replica), member.url))
+                .chain(index_nodes.map(|node| (node.node_id, node.url)))
+                .filter(|(node_id, _)| results.iter().all(|(purged_id, _)| purged_id != node_id))
+                .collect();
             if nodes.is_empty() {
                 return Ok(results);
             }

@@ -9,6 +9,7 @@ use tidegate_core::{ClusterVersion, Watermark};
 use tidegate_proto::NodeState;
 use tidegate_shard::coordinator::Coordinator;
 
+use crate::collection_metrics::RequestCounter;
 use crate::counters::Limiter;
 use crate::executor::{Executor, Throttle};
 use crate::forwarding::Forwarder;
@@ -21,7 +22,7 @@ use crate::{NodeConfig, NodeMetrics};
 const FORWARD_CREDIT: u32 = 256;
 /// Time constant of the smoothed read rate.
 const RATE_SMOOTHING: Duration = Duration::from_millis(500);
-/// The ordinary searches that a node has in flight to shards, for each of its threads. At the
+/// The interactive searches that a node has in flight to shards, for each of its threads. At the
 /// rate that a saturated core answers, they take about 35 ms.
 const THROTTLE_PERMITS_PER_THREAD: usize = 96;
 /// All searches that a node coordinates at once, queued and waiting ones included.
@@ -39,6 +40,7 @@ pub(crate) struct Reader<S> {
     /// Subqueries of other nodes' searches that wait for their watermark.
     pub(crate) waiting_subqueries: Limiter,
     pub(crate) executor: Arc<Executor>,
+    pub(crate) request_counter: RequestCounter,
 }
 
 /// The state of the measurement behind [`Reader::get_reads_per_second`].
@@ -46,8 +48,6 @@ pub(crate) struct RateSample {
     taken_at: Instant,
     admitted_reads: u64,
     reads_per_second: f64,
-    subquery_count: u64,
-    subqueries_per_second: f64,
 }
 
 impl Default for RateSample {
@@ -56,8 +56,6 @@ impl Default for RateSample {
             taken_at: Instant::now(),
             admitted_reads: 0,
             reads_per_second: 0.0,
-            subquery_count: 0,
-            subqueries_per_second: 0.0,
         }
     }
 }
@@ -74,6 +72,7 @@ impl<S: GateSource> Reader<S> {
             gate: Gate::new(source),
             forwarder,
             coordinator: Coordinator::default(),
+            request_counter: RequestCounter::default(),
             links,
             coordinated_searches: Limiter::new(
                 config.thread_count * COORDINATED_SEARCHES_PER_THREAD,
@@ -123,6 +122,7 @@ impl<S: GateSource> Reader<S> {
                 + (waiting_count + self.coordinated_searches.get_count()) as u32,
             busy_percent: 0,
             active_layout: 0,
+            cluster_writes_per_second: 0,
             cluster_id: self.links.get_cluster_id(),
             max_cluster_version: ClusterVersion::CURRENT.to_number(),
             forward_credit: if accepts_forwarded_reads {
@@ -146,18 +146,13 @@ impl<S: GateSource> Reader<S> {
         let total = metrics.reads_served + metrics.reads_waited;
         let rate = (total - sample.admitted_reads) as f64 / elapsed.as_secs_f64();
         let weight = elapsed.div_duration_f64(RATE_SMOOTHING).min(1.0);
-        let subquery_count = self.executor.ordinary_subqueries.get();
-        let subquery_rate = (subquery_count - sample.subquery_count) as f64 / elapsed.as_secs_f64();
         *sample = RateSample {
             taken_at: now,
             admitted_reads: total,
             reads_per_second: sample.reads_per_second + (rate - sample.reads_per_second) * weight,
-            subquery_count,
-            subqueries_per_second: sample.subqueries_per_second
-                + (subquery_rate - sample.subqueries_per_second) * weight,
         };
-        (self.executor.ordinary_subqueries_per_second)
-            .store(sample.subqueries_per_second as u32, Ordering::Relaxed);
-        (self.executor.reads_per_second).store(sample.reads_per_second as u32, Ordering::Relaxed);
+        self.executor
+            .reads_per_second
+            .store(sample.reads_per_second as u32, Ordering::Relaxed);
     }
 }

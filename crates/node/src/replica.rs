@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use tidegate_core::limits::{DEFAULT_MAX_STALENESS_MS, MAX_COLLECTIONS};
 use tidegate_core::validation::validate_range;
-use tidegate_core::{ClusterIdentity, ClusterVersion, Result, SessionToken, Timestamp, Watermark};
+use tidegate_core::{ClusterVersion, Result, SessionToken, Timestamp, Watermark};
 use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
 use tidegate_log::{ReplicatedLog, RequiredVersion, has_log_segments, is_sole_copy};
-use tidegate_store::{Store, StoreOptions, StoreWriter};
+use tidegate_store::{LoadProgress, Store, StoreOptions, StoreWriter};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::NodeConfig;
 use crate::divergence::move_log_and_rows;
 use crate::gate::GateSource;
-use crate::sharded::CoordinatorSource;
+use crate::reads::VersionTimestamp;
+use crate::repair::Repairs;
 use crate::space::DiskUsage;
 
 /// Lag is measured against a confirmation of at most this age, which includes the newest one.
@@ -29,22 +30,29 @@ pub(crate) struct Replica {
     pub(crate) log: ReplicatedLog,
     pub(crate) store: Arc<Store>,
     pub(crate) engine: Arc<IndexEngine>,
+    pub(crate) repairs: Arc<Repairs>,
     /// Whether this replica, after it was ready, has fallen behind a bulk load together with most others.
     pub(crate) has_shared_backlog: Arc<AtomicBool>,
+    pub(crate) version_timestamp: Arc<VersionTimestamp>,
 }
 
 impl Replica {
     /// Loads the row checkpoint, which blocks, and starts the log and the indexes.
     /// The store counts the written bytes after `counting_start`.
-    pub(crate) fn start(config: &NodeConfig, counting_start: Timestamp) -> io::Result<Self> {
+    pub(crate) fn start(
+        config: &NodeConfig,
+        counting_start: Timestamp,
+        progress: &LoadProgress,
+    ) -> io::Result<Self> {
         let directory = &config.data_directory;
         // Before the store is opened: the files of a later version could look corrupt.
         let required_version = RequiredVersion::open(directory)?;
         // A start writes files too. The monitor repeats a failed attempt.
         let _ = DiskUsage::measure(directory).update_reserve(directory);
-        let (store, writer) = open_store(config)?;
+        let (store, writer) = open_store(config, progress)?;
         check_log_exists(config, &store, &required_version)?;
         store.set_counting_start(counting_start);
+        let repairs = Repairs::start(&store)?;
         let options = EngineOptions {
             thread_count: config.thread_count,
             ..crate::space::build_engine_options()
@@ -55,12 +63,16 @@ impl Replica {
             options,
         )?);
         let log =
-            ReplicatedLog::start_with_version(config.build_log_config(), writer, required_version)?;
+            ReplicatedLog::start_with_version(config.build_log_config(), writer, required_version)
+                .inspect_err(|_| repairs.stop())?;
+        repairs.attach_log(&log);
         Ok(Self {
             log,
             store,
             engine,
+            repairs,
             has_shared_backlog: Arc::default(),
+            version_timestamp: Arc::default(),
         })
     }
 
@@ -92,7 +104,9 @@ impl Replica {
     /// Returns whether a quorum has shown `timestamp` to be within the default staleness bound.
     pub(crate) fn is_fresh(&self, timestamp: Timestamp) -> bool {
         let max_staleness = Duration::from_millis(DEFAULT_MAX_STALENESS_MS.into());
-        (self.log.get_freshness_floor(max_staleness)).is_some_and(|floor| timestamp >= floor)
+        self.log
+            .get_freshness_floor(max_staleness)
+            .is_some_and(|floor| timestamp >= floor)
     }
 
     /// Returns how far the watermark is behind a recently confirmed commit timestamp.
@@ -130,14 +144,28 @@ fn check_log_exists(
 
 /// Opens the row store. If it is corrupt and other replicas hold the data, the node sets its files
 /// aside and rejoins as if its disk were empty.
-fn open_store(config: &NodeConfig) -> io::Result<(Arc<Store>, StoreWriter)> {
+fn open_store(
+    config: &NodeConfig,
+    progress: &LoadProgress,
+) -> io::Result<(Arc<Store>, StoreWriter)> {
     let rows_directory = config.data_directory.join("rows");
     // The log is truncated only behind a checkpoint, so a small log needs frequent ones.
     let default_interval_bytes = StoreOptions::default().checkpoint_interval_bytes;
     let options = StoreOptions {
-        checkpoint_interval_bytes: default_interval_bytes.min(config.log_retention_bytes / 2),
+        checkpoint_interval_bytes: default_interval_bytes
+            .min(config.build_log_config().retention_bytes / 2),
     };
-    match Store::open_verified(&rows_directory, options, ReplicatedLog::verify_checkpoint_rows) {
+    let opened = Store::open_verified(
+        &rows_directory,
+        options,
+        progress,
+        ReplicatedLog::verify_checkpoint_rows,
+    );
+    let opened = opened.and_then(|(store, mut writer)| {
+        ReplicatedLog::finish_transfer(&config.build_log_config(), &mut writer)?;
+        Ok((store, writer))
+    });
+    match opened {
         Err(error) if error.is_corruption() && config.has_peer_seeds() && !is_sole_copy(&config.build_log_config().directory)? => {
             let quarantine = config.data_directory.join(format!("corrupt-{:08x}", rand::random::<u32>()));
             tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
@@ -175,11 +203,18 @@ impl GateSource for Replica {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
-        token.validate_positions(|identity, timestamp| self.log.check_token(identity, timestamp))
+        token.validate_positions(|term, timestamp| self.log.check_token(term, timestamp))
     }
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         self.log.get_freshness_floor(max_staleness)
+    }
+
+    fn get_version_floor(&self) -> Option<Timestamp> {
+        match self.log.get_cluster_version() {
+            ClusterVersion::CURRENT => self.get_version_timestamp(),
+            _ => Some(Timestamp::ZERO),
+        }
     }
 
     async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
@@ -192,17 +227,5 @@ impl GateSource for Replica {
 
     fn draw_jitter(&self) -> f64 {
         rand::random()
-    }
-}
-
-impl CoordinatorSource for Replica {
-    const NO_INDEXES: ReadTarget<'static> = ReadTarget::Catalog;
-
-    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
-        self.log.get_cluster_identity()
-    }
-
-    fn get_cluster_version(&self) -> ClusterVersion {
-        self.log.get_cluster_version()
     }
 }

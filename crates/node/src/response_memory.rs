@@ -13,7 +13,7 @@ use tokio::task::futures::TaskLocalFuture;
 
 use crate::space::measure_memory;
 
-/// Smaller responses are not counted, so ordinary searches touch no shared counter.
+/// Smaller responses are not counted, so interactive searches touch no shared counter.
 const MIN_CHARGED_BYTES: usize = 64 << 10;
 const RETRY_AFTER_MS: u32 = 200;
 /// The shares of all API keys together are [`MAX_UNSENT_BYTES`] divided by this, in addition to it.
@@ -22,7 +22,9 @@ const RESERVE_DIVISOR: usize = 4;
 /// At most an eighth of the memory limit, of which the space alarm leaves a fifth.
 static MAX_UNSENT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let share_bytes = NonZeroUsize::new((measure_memory(None).limit_bytes / 8) as usize);
-    (share_bytes.map_or(usize::MAX, NonZeroUsize::get)).min(4 * MAX_RESPONSE_BYTES)
+    share_bytes
+        .map_or(usize::MAX, NonZeroUsize::get)
+        .min(4 * MAX_RESPONSE_BYTES)
 });
 
 /// Memory belongs to the process, so all of its nodes share this count.

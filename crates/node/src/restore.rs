@@ -5,9 +5,11 @@ use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use tidegate_core::command::Operation;
-use tidegate_core::command::restore::{RestoreCommit, RestoredCollection, parse_restore_id};
-use tidegate_core::limits::MAX_ATTRIBUTES_DEPTH;
-use tidegate_core::validation::validate_collection_name;
+use tidegate_core::command::restore::{
+    RestoreCommit, RestoredAlias, RestoredCollection, parse_restore_id,
+};
+use tidegate_core::limits::{MAX_ALIASES, MAX_ATTRIBUTES_DEPTH};
+use tidegate_core::validation::{validate_collection_name, validate_name, validate_range};
 use tidegate_core::{Command, Result};
 use tidegate_proto::{CommitRestoreRequest, DeleteCollectionRequest};
 
@@ -34,10 +36,26 @@ impl LogWrite for CommitRestoreRequest {
                 row_count: collection.row_count,
             })
         });
-        let operation = Operation::CommitRestore(RestoreCommit {
+        let commit = RestoreCommit {
             collections: collections.collect::<Result<_>>()?,
             is_replacing: self.replace,
-        });
+        };
+        let mut aliases = Vec::new();
+        for (collection_index, collection) in self.collections.iter().enumerate() {
+            let field = format_args!("number of collections[{collection_index}].aliases");
+            validate_range(field, collection.aliases.len(), 0, MAX_ALIASES)?;
+            for name in &collection.aliases {
+                validate_name("alias", name)?;
+                aliases.push(RestoredAlias {
+                    name,
+                    collection_index,
+                });
+            }
+        }
+        let operation = match aliases.is_empty() {
+            true => Operation::CommitRestore(commit),
+            false => Operation::CommitRestoreWithAliases(commit, aliases),
+        };
         let command = Command {
             request_id,
             collection: "",

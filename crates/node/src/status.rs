@@ -18,7 +18,8 @@ impl LogNode {
     }
 
     pub(crate) fn is_ready_for_writes(&self) -> bool {
-        (self.replica).is_fresh(self.replica.store.get_applied_timestamp())
+        self.replica
+            .is_fresh(self.replica.store.get_applied_timestamp())
     }
 
     pub(crate) fn list_unavailable_shards(&self) -> Vec<u32> {
@@ -32,7 +33,12 @@ impl LogNode {
     pub(crate) fn get_state(&self) -> NodeState {
         let leader_id = self.replica.log.get_leader().map(format_node_id);
         let watermark = self.replica.engine.get_watermark();
-        (self.reader).build_state(leader_id, self.is_ready(), watermark)
+        NodeState {
+            cluster_writes_per_second: self.replica.log.get_commands_per_second() as u32,
+            ..self
+                .reader
+                .build_state(leader_id, self.is_ready(), watermark)
+        }
     }
 
     pub(crate) fn get_status(&self) -> StatusResponse {
@@ -57,7 +63,9 @@ impl LogNode {
                 let build = log.get_peer_build(member.replica).map(Into::into);
                 build_peer_status(member, &reports, build)
             };
+            let round_trip = log_status.round_trips.get(&member.replica);
             MemberStatus {
+                round_trip_ms: round_trip.map(|time| time.as_secs_f32() * 1000.0),
                 is_learner: log_status.learners.contains(&member.replica),
                 ..status
             }
@@ -83,7 +91,10 @@ impl LogNode {
             watermark,
             index_inserted_rows: engine_status.inserted_rows,
             recovery_cause: log_status.recovery_cause.as_ref().map(ToString::to_string),
-            space_alarm: (self.get_space_status().alarm).map(|(_, description)| description),
+            space_alarm: self
+                .get_space_status()
+                .alarm
+                .map(|(_, description)| description),
             catch_up: describe_catch_up(&log_status, *self.replay.lock(), engine_status.catch_up),
             role: role.into(),
             build: Some(BuildVersion::get_current()),
@@ -112,7 +123,7 @@ pub(crate) fn format_cluster_id(identity: ClusterIdentity) -> String {
     format!("{:016x}", identity.cluster_id)
 }
 
-fn build_progress(
+pub(crate) fn build_progress(
     phase: &str,
     completed: u64,
     total: u64,
@@ -174,6 +185,7 @@ fn build_peer_status(
         zone: member.zone.clone(),
         is_voter: peer.is_some_and(|peer| peer.is_voter),
         is_learner: false,
+        round_trip_ms: None,
         is_ready: peer.is_some_and(|peer| peer.report.is_ready),
         watermark: peer.map_or(0, |peer| peer.report.watermark.to_u64()),
         report_age_ms: peer.map(|peer| peer.age.as_millis().try_into().unwrap_or(u32::MAX)),

@@ -27,7 +27,7 @@ fn the_log_leaves_before_the_rows_and_both_moves_are_durable() {
         seed_urls: Vec::new(),
         thread_count: 1,
         cluster_secret: None,
-        log_retention_bytes: 0,
+        log_retention_bytes: None,
         deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
         forwarding: Default::default(),
         shard_api_key: None,

@@ -2,12 +2,14 @@
 //! of a search, and clients choose its coordinator. `tidegate-shard` trains it.
 
 mod distance;
+mod hubs;
 mod neighborhoods;
 mod row_shards;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::distance::{Histogram, ShardDistance};
+pub use self::hubs::HubDetector;
 pub use self::neighborhoods::{
     Cell, CellSearch, Neighborhoods, Projection, ShardRanking, Tables, compute_norm,
 };

@@ -1,5 +1,5 @@
 //! Weighs shards by their cells near a vector. A row goes to the heaviest shard, and a query asks
-//! the heavy ones (journal/shard-placement.md).
+//! the heavy ones (journal/decisions/shards/shard-placement.md).
 //!
 //! Every floating-point operation here has a fixed order, so each CPU assigns a row alike.
 
@@ -9,21 +9,21 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tidegate_core::{Error, Metric, Result};
 use tidegate_kernels::{
     CentroidCode, CentroidScan, CentroidTable, LANE_COUNT, compute_dot, normalize, run_vectorized,
 };
 
 use crate::distance::MAX_MISSED_SHARE;
-use crate::{Histogram, RowShards, ShardDistance, hash_id};
+use crate::{Histogram, HubDetector, RowShards, ShardDistance, hash_id};
 
 /// Keeps every distance finite.
 const MAX_PROJECTED_MAGNITUDE: f32 = 1e6;
 /// A cell whose weight has halved more often is left out for a row.
 const MAX_ROW_HALVINGS: f32 = 7.0;
 /// With overlap, most misses are in a few searches. This keeps those with a recall under 0.5 to
-/// about 0.25%; see `journal/shard-overlap.md`.
+/// about 0.25%; see `journal/decisions/shards/shard-overlap.md`.
 const MAX_MISSED_SHARE_WITH_OVERLAP: f32 = 0.007;
 
 thread_local! {
@@ -109,6 +109,7 @@ pub struct Tables {
     row_counts: Vec<f32>,
     /// Runs of cells with the same shards: the first cell and the one after the last.
     runs: Vec<(usize, usize)>,
+    has_divided_cell: bool,
 }
 
 /// How likely each shard is to hold the neighbors of a query.
@@ -119,14 +120,22 @@ pub struct ShardRanking {
     pub reference_distance: f32,
     /// The squared distance of the nearest cell. Outliers among the rows do not raise it.
     pub cell_distance: f32,
+    /// A row that equals the query is in the nearest shard or in one of these, however distant they are.
+    pub required_shards: SmallVec<[u16; 4]>,
 }
 
 impl ShardRanking {
     /// Returns the first of the shards with the lowest distance.
     pub fn find_nearest_shard(&self) -> u32 {
-        let shards = 0..self.distances.len() as u32;
-        (shards.min_by_key(|&shard| self.distances[shard as usize])).expect("a layout has a shard")
+        find_nearest_shard(&self.distances)
     }
+}
+
+fn find_nearest_shard(distances: &[ShardDistance]) -> u32 {
+    let shards = 0..distances.len() as u32;
+    shards
+        .min_by_key(|&shard| distances[shard as usize])
+        .expect("a layout has a shard")
 }
 
 /// K-means cells, packed into shards. The encoding is part of the stored format.
@@ -149,6 +158,9 @@ pub struct Neighborhoods {
     /// A row is also stored in the shards within this distance of its vector. The layout stores it.
     #[serde(skip)]
     pub overlap: Option<ShardDistance>,
+    /// Selects the rows that every shard stores. The layout stores it.
+    #[serde(skip)]
+    pub hub_detector: Option<HubDetector>,
     /// Must be empty when `cells` is set.
     #[serde(skip)]
     pub tables: OnceLock<Arc<Tables>>,
@@ -179,15 +191,24 @@ impl Neighborhoods {
         if vector.len() != self.projection.center.len() || !compute_norm(vector).is_finite() {
             return None;
         }
-        Some(self.rank_shards(vector, shard_count).find_nearest_shard())
+        let distances = self.scan_cells(vector, |search| self.weigh_shards(search, shard_count));
+        Some(find_nearest_shard(&distances))
     }
 
     /// Returns the shards that store the row `id` with `vector`.
     pub fn assign_row(&self, id: &str, vector: &[f32], shard_count: u32) -> RowShards {
-        self.scan_cells(vector, |search| self.choose_shards(search, id, shard_count))
+        self.scan_cells(vector, |search| {
+            let shards = self.choose_shards(search, id, shard_count);
+            match &self.hub_detector {
+                Some(detector) if detector.is_hub(self.projection.metric, vector, search) => {
+                    RowShards::new_hub(shards.get_home(), shard_count)
+                }
+                _ => shards,
+            }
+        })
     }
 
-    /// Does the same as [`Self::assign_row`] for a vector that is already projected.
+    /// Does the same as [`Self::assign_row`] for a vector that is already projected, but detects no hubs.
     pub fn assign_projected_row(&self, id: &str, vector: &[f32], shard_count: u32) -> RowShards {
         SEARCH.with_borrow_mut(|search| {
             self.get_tables().centroids.scan(vector, &mut search.scan);
@@ -217,10 +238,30 @@ impl Neighborhoods {
 
     /// Weighs every cell, because the limit of a search lies far out in the tail.
     pub fn rank_shards(&self, vector: &[f32], shard_count: u32) -> ShardRanking {
-        self.scan_cells(vector, |search| self.weigh_shards(search, shard_count))
+        self.scan_cells(vector, |search| {
+            let distances = self.weigh_shards(search, shard_count);
+            // A row in a divided cell has no overlap.
+            let is_in_nearest_shard = distances.iter().min().copied() <= self.overlap
+                && !self.get_tables().has_divided_cell;
+            let required_shards = match is_in_nearest_shard {
+                true => SmallVec::new(),
+                false => self.list_homes(search, shard_count),
+            };
+            let cell_distance = search.scan.get_min_distance();
+            ShardRanking {
+                distances,
+                reference_distance: self.compute_reference_distance(cell_distance),
+                cell_distance,
+                required_shards,
+            }
+        })
     }
 
-    fn weigh_shards(&self, search: &mut CellSearch, shard_count: u32) -> ShardRanking {
+    fn weigh_shards(
+        &self,
+        search: &mut CellSearch,
+        shard_count: u32,
+    ) -> SmallVec<[ShardDistance; 128]> {
         let Tables {
             row_counts, runs, ..
         } = self.get_tables();
@@ -250,17 +291,15 @@ impl Neighborhoods {
             },
         );
         let inverse_total = shard_weights.iter().sum::<f32>().recip();
-        ShardRanking {
-            distances: (shard_weights.iter())
-                .map(|weight| ShardDistance::from_share(weight * inverse_total))
-                .collect(),
-            reference_distance,
-            cell_distance: min_distance,
-        }
+        shard_weights
+            .iter()
+            .map(|weight| ShardDistance::from_share(weight * inverse_total))
+            .collect()
     }
 
-    /// For the home, it weighs only the cells that can decide which shard is the heaviest.
-    fn choose_shards(&self, search: &mut CellSearch, id: &str, shard_count: u32) -> RowShards {
+    /// Returns the shards among which the id selects the home of the scanned row: those of its cell if
+    /// that is divided, or else the heaviest. It weighs only the cells that can decide which that is.
+    fn list_homes(&self, search: &mut CellSearch, shard_count: u32) -> SmallVec<[u16; 4]> {
         let CellSearch {
             scan,
             shard_weights,
@@ -278,9 +317,7 @@ impl Neighborhoods {
                 scan.get_distances()[index as usize],
             );
             if distance == min_distance && cell.shards.len() > 1 {
-                return RowShards::new(
-                    cell.shards[hash_id(id, cell.shards.len() as u32) as usize].into(),
-                );
+                return cell.shards.clone();
             }
             let weight = cell.row_count * estimate_exp2((min_distance - distance) * decay);
             cell.add_weight(weight, shard_weights);
@@ -290,20 +327,29 @@ impl Neighborhoods {
             (&0.0, 0),
             |best, next| if next.0 > best.0 { next } else { best },
         );
+        smallvec![home]
+    }
+
+    fn choose_shards(&self, search: &mut CellSearch, id: &str, shard_count: u32) -> RowShards {
+        let home = match self.list_homes(search, shard_count).as_slice() {
+            &[home] => u32::from(home),
+            homes => return RowShards::new(homes[hash_id(id, homes.len() as u32) as usize].into()),
+        };
         let Some(max_distance) = self.overlap else {
             return RowShards::new(home);
         };
-        let mut guests: SmallVec<[_; 8]> = (self
+        let mut overlap: SmallVec<[_; 8]> = self
             .weigh_shards(search, shard_count)
-            .distances
             .into_iter()
-            .zip(0..))
-        .filter(|&(distance, shard)| distance <= max_distance && shard != home)
-        .collect();
-        guests.sort_unstable();
-        (guests.iter().take(RowShards::MAX_GUEST_COUNT))
+            .zip(0..)
+            .filter(|&(distance, shard)| distance <= max_distance && shard != home)
+            .collect();
+        overlap.sort_unstable();
+        overlap
+            .iter()
+            .take(RowShards::MAX_OVERLAP_COUNT)
             .fold(RowShards::new(home), |shards, &(_, shard)| {
-                shards.add_guest(shard)
+                shards.add_overlap_row(shard)
             })
     }
 
@@ -333,15 +379,22 @@ impl Neighborhoods {
                 centroids: CentroidTable::new(self.projection.center.len(), centroids),
                 row_counts: self.cells.iter().map(|cell| cell.row_count).collect(),
                 runs: runs.collect(),
+                has_divided_cell: self.cells.iter().any(|cell| cell.shards.len() > 1),
             })
         })
     }
 
-    fn scan_cells<T>(&self, vector: &[f32], read: impl FnOnce(&mut CellSearch) -> T) -> T {
+    pub(crate) fn scan_cells<T>(
+        &self,
+        vector: &[f32],
+        read: impl FnOnce(&mut CellSearch) -> T,
+    ) -> T {
         SEARCH.with_borrow_mut(|search| {
             vector.clone_into(&mut search.projected);
             self.projection.project(&mut search.projected);
-            (self.get_tables().centroids).scan(&search.projected, &mut search.scan);
+            self.get_tables()
+                .centroids
+                .scan(&search.projected, &mut search.scan);
             read(search)
         })
     }

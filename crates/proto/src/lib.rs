@@ -4,6 +4,7 @@
 
 mod error;
 mod operation;
+mod tokens;
 mod version;
 pub mod wire;
 mod write;
@@ -16,6 +17,9 @@ mod generated {
 pub use error::{convert_error_to_status, convert_status_to_error};
 pub use generated::*;
 pub use operation::{Operation, ReadOperation, WriteOperation};
+
+/// The metadata key with which a `Multiplex` call asks for [`ResponseFrame::received_bytes`].
+pub const UPLOAD_REPORTS_METADATA_KEY: &str = "tidegate-upload-reports";
 
 /// The metadata key that marks a `Multiplex` call in which a node passes on a caller's request.
 pub const PROXY_METADATA_KEY: &str = "tidegate-proxy";

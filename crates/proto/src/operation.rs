@@ -7,6 +7,11 @@ pub trait Operation: Clone + Send + Sync + 'static {
     /// The message that answers the request.
     type Response: prost::Message + 'static;
 
+    /// Applies [`ReadOptions::merge_tokens`] to the options, if the request has any.
+    fn merge_tokens(&mut self) -> tidegate_core::Result<()> {
+        Ok(())
+    }
+
     /// Wraps the request for a multiplexed stream.
     fn into_body(self) -> request::Body;
 
@@ -19,7 +24,7 @@ pub trait Operation: Clone + Send + Sync + 'static {
 
 /// A request that passes through the gate.
 pub trait ReadOperation: Operation {
-    /// Returns the collection and the first query vector of a request that uses a vector index. In a
+    /// Returns the collection and the first query vector of a request that ranks by vectors alone. In a
     /// sharded cluster the index nodes answer exactly these reads, and pass all others on.
     fn get_first_search(&self) -> Option<(&str, &[f32])>;
 
@@ -48,6 +53,8 @@ impl request::Body {
                 | Self::Get(_)
                 | Self::GetCollection(_)
                 | Self::ListCollections(_)
+                | Self::ListKeys(_)
+                | Self::FindKey(_)
                 | Self::ShardSearch(_)
                 | Self::ScoreRows(_)
         )
@@ -55,9 +62,14 @@ impl request::Body {
 }
 
 macro_rules! implement_operation {
-    ($request:ident as $request_variant:ident => $response:ident as $response_variant:ident) => {
+    ($request:ident as $request_variant:ident => $response:ident as $response_variant:ident $(, $options:ident)?) => {
         impl Operation for crate::$request {
             type Response = crate::$response;
+
+            $(#[inline]
+            fn merge_tokens(&mut self) -> tidegate_core::Result<()> {
+                self.$options.as_mut().map_or(Ok(()), |options| options.merge_tokens())
+            })?
 
             fn into_body(self) -> request::Body {
                 request::Body::$request_variant(self)
@@ -86,7 +98,7 @@ macro_rules! implement_read_operation {
         implement_read_operation!($variant: $request => $response, get_first_search: |_| None);
     };
     ($variant:ident: $request:ident => $response:ident, get_first_search: $get:expr) => {
-        implement_operation!($request as $variant => $response as $variant);
+        implement_operation!($request as $variant => $response as $variant, options);
 
         impl ReadOperation for crate::$request {
             fn get_first_search(&self) -> Option<(&str, &[f32])> {
@@ -107,7 +119,7 @@ macro_rules! implement_read_operation {
 
 macro_rules! implement_write_operation {
     ($variant:ident: $request:ident) => {
-        implement_operation!($request as $variant => WriteResponse as Write);
+        implement_operation!($request as $variant => WriteResponse as Write, options);
 
         impl WriteOperation for crate::$request {
             fn get_options_mut(&mut self) -> &mut WriteOptions {
@@ -127,16 +139,53 @@ implement_operation!(ExchangeReportsRequest as ExchangeReports => ExchangeReport
 implement_operation!(PurgeNodeRequest as PurgeNode => PurgeNodeResponse as PurgeNode);
 implement_operation!(PullChangesRequest as PullChanges => PullChangesResponse as PullChanges);
 implement_read_operation!(Search: SearchRequest => SearchResponse,
-    get_first_search: |request| Some((&request.collection, &request.vector)));
+    get_first_search: |request| request.text.is_none().then_some((&request.collection, &request.vector)));
 implement_read_operation!(BatchSearch: BatchSearchRequest => BatchSearchResponse,
-    get_first_search: |request| Some((&request.collection, &request.searches.first()?.vector)));
+    get_first_search: |request| {
+        let has_text = request.searches.iter().any(|search| search.text.is_some());
+        (!has_text).then_some((&request.collection, &request.searches.first()?.vector))
+    }
+);
 implement_read_operation!(Count: CountRequest => CountResponse);
 implement_read_operation!(Scan: ScanRequest => ScanResponse);
 implement_read_operation!(Get: GetRequest => GetResponse);
 implement_read_operation!(GetCollection: GetCollectionRequest => GetCollectionResponse);
 implement_read_operation!(ListCollections: ListCollectionsRequest => ListCollectionsResponse);
+implement_read_operation!(ListKeys: ListKeysRequest => ListKeysResponse);
+implement_read_operation!(FindKey: FindKeyRequest => FindKeyResponse);
+implement_write_operation!(CreateKey: CreateKeyRequest);
+implement_write_operation!(DeleteKey: DeleteKeyRequest);
 implement_write_operation!(Write: WriteRequest);
 implement_write_operation!(CreateCollection: CreateCollectionRequest);
+implement_write_operation!(UpdateCollection: UpdateCollectionRequest);
 implement_write_operation!(DeleteCollection: DeleteCollectionRequest);
+implement_write_operation!(SetAlias: SetAliasRequest);
+implement_write_operation!(DeleteAlias: DeleteAliasRequest);
 implement_write_operation!(CommitRestore: CommitRestoreRequest);
 implement_write_operation!(RebuildIndex: RebuildIndexRequest);
+
+#[cfg(test)]
+mod tests {
+    use crate::{BatchSearchRequest, Query, ReadOperation, SearchRequest, TextQuery};
+
+    /// An index node passes such a search on with a client, which must not choose an index node again.
+    #[test]
+    fn a_search_with_text_is_not_routed_to_index_nodes() {
+        for text in [None, Some(TextQuery::default())] {
+            let query = Query {
+                text: text.clone(),
+                ..Query::default()
+            };
+            let batch = BatchSearchRequest {
+                searches: vec![Query::default(), query],
+                ..BatchSearchRequest::default()
+            };
+            let single = SearchRequest {
+                text: text.clone(),
+                ..SearchRequest::default()
+            };
+            assert_eq!(batch.get_first_search().is_none(), text.is_some());
+            assert_eq!(single.get_first_search().is_none(), text.is_some());
+        }
+    }
+}

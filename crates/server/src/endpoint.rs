@@ -10,7 +10,7 @@ use tidegate_proto::wire::BatchKind;
 use tidegate_proto::{Operation, request};
 
 use crate::grpc::serve_unary;
-use crate::security::Role;
+use crate::security::{Caller, Role};
 use crate::service::Service;
 
 /// The request message of an operation.
@@ -64,12 +64,12 @@ macro_rules! define_operations {
         pub(crate) fn start_unary(
             method: &str,
             service: Arc<Service>,
-            role: Role,
+            caller: Caller,
             body: Body,
         ) -> Option<BoxFuture<'static, Response>> {
             match method {
                 $(stringify!($method) => {
-                    Some(serve_unary::<tidegate_proto::$request>(service, role, body).boxed())
+                    Some(serve_unary::<tidegate_proto::$request>(service, caller, body).boxed())
                 })*
                 _ => None,
             }
@@ -87,11 +87,18 @@ define_operations! {
     ListCollections(ListCollectionsRequest) requires Read;
     Status(StatusRequest) requires Read;
     GetPlacement(GetPlacementRequest) requires Read;
+    FindKey(FindKeyRequest) requires Read;
     Write(WriteRequest) requires Write;
     CreateCollection(CreateCollectionRequest) requires Write;
+    UpdateCollection(UpdateCollectionRequest) requires Write;
     DeleteCollection(DeleteCollectionRequest) requires Write;
+    SetAlias(SetAliasRequest) requires Write;
+    DeleteAlias(DeleteAliasRequest) requires Write;
     CommitRestore(CommitRestoreRequest) requires Write;
     RebuildIndex(RebuildIndexRequest) requires Admin;
+    CreateKey(CreateKeyRequest) requires Admin;
+    DeleteKey(DeleteKeyRequest) requires Admin;
+    ListKeys(ListKeysRequest) requires Admin;
     ShardSearch(ShardSearchRequest) requires Admin;
     ScoreRows(ScoreRowsRequest) requires Admin;
     Heartbeat(HeartbeatRequest) requires Admin;
@@ -125,12 +132,15 @@ mod tests {
     fn the_failure_alert_counts_exactly_the_operations_of_applications() {
         let descriptors = FileDescriptorSet::decode(tidegate_proto::FILE_DESCRIPTOR_SET).unwrap();
         let services = descriptors.file.iter().flat_map(|file| &file.service);
-        let methods = (services.flat_map(|service| &service.method))
+        let methods = services
+            .flat_map(|service| &service.method)
             .filter(|method| !method.server_streaming() && method.name() != "Status");
         let expected = BTreeSet::from_iter(methods.map(|method| method.name()));
         let rules = include_str!("../../../deploy/alerts.yml");
         for metric in ["request_errors_total", "request_duration_seconds_count"] {
-            let (_, rest) = (rules.split_once(&format!("{metric}{{operation=~\""))).expect(metric);
+            let (_, rest) = rules
+                .split_once(&format!("{metric}{{operation=~\""))
+                .expect(metric);
             let (pattern, _) = rest.split_once('"').unwrap();
             assert_eq!(BTreeSet::from_iter(pattern.split('|')), expected);
         }

@@ -7,6 +7,7 @@
 mod endpoint;
 mod grpc;
 mod http;
+mod log_queue;
 mod metrics;
 mod payload;
 mod proxy;
@@ -14,8 +15,10 @@ mod router;
 mod security;
 mod server;
 mod service;
+mod startup;
 mod transport;
 
 pub use http::status::{BuildVersion, IndexStatus, MemberStatus, NodeStatus, Progress};
+pub use log_queue::LogQueue;
 pub use security::{ApiKeys, Credentials, InvalidSecret, Secret, TlsFiles};
 pub use server::{Server, ServerConfig};

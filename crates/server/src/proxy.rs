@@ -7,12 +7,17 @@
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TE};
+use axum::http::request::Parts;
 use axum::http::{Method, Version};
 use axum::response::Response;
 use tidegate_client::{ClusterBinding, connect_channel};
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_node::IndexNode;
 use tower::ServiceExt;
+
+use crate::grpc::merge_dump_tokens;
+use crate::http::CLUSTER_ID_HEADER;
+use crate::service::Service;
 
 const DUMP_PATH: &str = "/tidegate.v1.Tidegate/Dump";
 
@@ -23,27 +28,26 @@ pub(crate) fn needs_log_node(path: &str) -> bool {
 
 /// Returns a log node's response to `request`. The error is `OUTCOME_UNKNOWN` only if a change may
 /// have reached the log node.
-pub(crate) async fn proxy_request(node: &IndexNode, request: Request) -> Result<Response> {
+pub(crate) async fn proxy_request(
+    service: &Service,
+    node: &IndexNode,
+    request: Request,
+) -> Result<Response> {
     let (url, options) = node.find_log_node();
     let mut options = options.clone();
-    if request.uri().path() == DUMP_PATH {
+    let (mut parts, mut body) = request.into_parts();
+    if parts.uri.path() == DUMP_PATH {
+        body = merge_dump_tokens(service, body).await?;
+        parts.headers.remove(CONTENT_LENGTH);
         options.cluster = options.cluster.map(ClusterBinding::require_cluster);
     }
     let channel = connect_channel(&url, &options).await?;
-    let (parts, body) = request.into_parts();
     let error_code = if parts.method == Method::GET || parts.uri.path() == DUMP_PATH {
         ErrorCode::Unavailable
     } else {
         ErrorCode::OutcomeUnknown
     };
-    let mut passed = Request::new(tonic::body::Body::new(body));
-    (*passed.method_mut(), *passed.uri_mut()) = (parts.method, parts.uri);
-    *passed.version_mut() = Version::HTTP_2;
-    for name in [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TE] {
-        if let Some(value) = parts.headers.get(&name) {
-            passed.headers_mut().insert(name, value.clone());
-        }
-    }
+    let passed = build_passed_request(parts, body);
     // A connection without a channel counts as idle, and no ping would detect a silent log node.
     let response = channel.clone().oneshot(passed).await;
     let response = response.map_err(|error| {
@@ -53,4 +57,23 @@ pub(crate) async fn proxy_request(node: &IndexNode, request: Request) -> Result<
         )
     })?;
     Ok(response.map(Body::new))
+}
+
+/// Returns a client's request as another node receives it.
+pub(crate) fn build_passed_request(parts: Parts, body: Body) -> Request<tonic::body::Body> {
+    let mut passed = Request::new(tonic::body::Body::new(body));
+    (*passed.method_mut(), *passed.uri_mut()) = (parts.method, parts.uri);
+    *passed.version_mut() = Version::HTTP_2;
+    for name in [
+        AUTHORIZATION,
+        CONTENT_LENGTH,
+        CONTENT_TYPE,
+        TE,
+        CLUSTER_ID_HEADER.clone(),
+    ] {
+        if let Some(value) = parts.headers.get(&name) {
+            passed.headers_mut().insert(name, value.clone());
+        }
+    }
+    passed
 }

@@ -8,31 +8,68 @@ use axum::response::{IntoResponse, Response};
 use futures::future::{BoxFuture, Either, ready};
 use futures::{FutureExt, TryFutureExt};
 use tidegate_core::Error;
-use tidegate_node::Node;
+use tidegate_node::{Node, StartingNode};
+use tokio::sync::SetOnce;
 use tower::ServiceExt;
 
 use crate::grpc::{self, GrpcRouter, KeylessCalls, WaitingStreams};
 use crate::http::{self, HttpError};
 use crate::proxy;
-use crate::security::OriginPolicy;
+use crate::security::{ApiKeys, OriginPolicy};
 use crate::service::Service;
+use crate::startup::StartupService;
 
 /// The entry point of every client request.
 pub(crate) struct Router {
-    service: Arc<Service>,
     origin_policy: OriginPolicy,
+    pub api_keys: ApiKeys,
+    startup: Arc<StartupService>,
+    /// Set once the node has loaded its data directory.
+    routes: SetOnce<Routes>,
+}
+
+struct Routes {
+    service: Arc<Service>,
     http: axum::Router,
     grpc: GrpcRouter,
 }
 
 impl Router {
-    pub(crate) fn new(service: &Arc<Service>, origin_policy: OriginPolicy) -> anyhow::Result<Self> {
-        Ok(Self {
-            service: service.clone(),
+    /// Returns a router that answers for `starting_node` until [`Self::set_service`].
+    pub(crate) fn new(
+        starting_node: Arc<StartingNode>,
+        api_keys: ApiKeys,
+        origin_policy: OriginPolicy,
+    ) -> Self {
+        Self {
             origin_policy,
+            startup: Arc::new(StartupService::new(starting_node, api_keys.clone())),
+            api_keys,
+            routes: SetOnce::new(),
+        }
+    }
+
+    /// Sends all further requests to `service`, also those of open connections.
+    pub(crate) fn set_service(&self, service: &Arc<Service>) -> anyhow::Result<()> {
+        let routes = Routes {
+            service: service.clone(),
             http: http::create_router(service.clone()),
             grpc: GrpcRouter::new(service.clone())?,
-        })
+        };
+        anyhow::ensure!(
+            self.routes.set(routes).is_ok(),
+            "the service is already set"
+        );
+        self.startup.stop_forwarding();
+        Ok(())
+    }
+
+    pub(crate) fn get_service(&self) -> Option<&Service> {
+        Some(&self.routes.get()?.service)
+    }
+
+    pub(crate) async fn wait_for_service(&self) -> &Service {
+        &self.routes.wait().await.service
     }
 
     /// Answers `request`, with `refusal` if there is one. `keyless_calls` and `waiting_streams` are
@@ -52,20 +89,29 @@ impl Router {
                 // A browser sends `Origin` for a module script, and a proxy may replace `Host`.
                 .filter(|_| request.uri().path() != http::STATUS_SCRIPT_PATH)
         });
-        let response: BoxFuture<_> = match (refusal, &self.service.node) {
+        let Some(routes) = self.routes.get() else {
+            return Either::Right(match refusal {
+                Some(error) => ready(create_error_response(error, is_grpc)).boxed(),
+                None => (self.startup.clone().answer_request(request))
+                    .unwrap_or_else(move |error| create_error_response(error, is_grpc))
+                    .boxed(),
+            });
+        };
+        let response: BoxFuture<_> = match (refusal, &routes.service.node) {
             (Some(error), _) => ready(create_error_response(error, is_grpc)).boxed(),
             (None, Node::Index(node)) if proxy::needs_log_node(request.uri().path()) => {
-                let (service, node) = (self.service.clone(), node.clone());
+                let (service, node) = (routes.service.clone(), node.clone());
                 let pass = async move {
-                    service.authenticate(request.headers())?;
-                    proxy::proxy_request(&node, request).await
+                    let (parts, body) = request.into_parts();
+                    service.authenticator.authenticate(&parts).await?;
+                    proxy::proxy_request(&service, &node, Request::from_parts(parts, body)).await
                 };
                 let convert_error = move |error| create_error_response(error, is_grpc);
                 pass.unwrap_or_else(convert_error).boxed()
             }
-            (None, _) if is_grpc => self.grpc.route(request, keyless_calls, waiting_streams),
+            (None, _) if is_grpc => routes.grpc.route(request, keyless_calls, waiting_streams),
             (None, _) => {
-                let response = self.http.clone().oneshot(request);
+                let response = routes.http.clone().oneshot(request);
                 return Either::Left(response.map(IntoResponse::into_response));
             }
         };

@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::Uri;
 use tidegate_log::NoLogResponder;
-use tidegate_node::{Node, NodeConfig};
+use tidegate_node::{Node, NodeConfig, NodeRole, StartingNode};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::router::Router;
-use crate::security::{Credentials, OriginPolicy, TlsFiles};
+use crate::security::{Authenticator, Credentials, OriginPolicy, TlsFiles};
 use crate::service::Service;
-use crate::transport::{Acceptor, ThreadPool, ThreadPoolGuard};
+use crate::transport::{Acceptor, ThreadPool, ThreadPoolGuard, monitor_stalls};
 
 /// How long requests in progress may take to finish during a shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,7 +30,7 @@ pub struct ServerConfig {
     /// With these files, clients must use TLS.
     pub tls: Option<TlsFiles>,
     /// Allows an address beyond loopback without `tls`. Keys and rows then travel in plain text, so
-    /// set it only on a network that encrypts all traffic itself. See `journal/security.md`.
+    /// set it only on a network that encrypts all traffic itself. See `journal/decisions/serving/security.md`.
     pub is_plaintext_allowed: bool,
     /// Adds `PUT /v1/faults`, which can make the node unavailable. Only tests should set it.
     pub is_fault_injection_enabled: bool,
@@ -41,23 +41,28 @@ pub struct Server {
     service: Arc<Service>,
     connections: TaskTracker,
     _acceptor: AbortOnDropHandle<()>,
-    _expiry_monitor: Option<AbortOnDropHandle<()>>,
+    _stall_monitor: AbortOnDropHandle<()>,
+    _certificate_monitor: Option<AbortOnDropHandle<()>>,
     _threads: ThreadPoolGuard,
 }
 
 impl Server {
-    /// Starts a node that serves `listener`.
+    /// Starts a node that serves `listener`. Probes are answered while the node loads its rows.
     ///
     /// Fails if `listener` is reachable beyond loopback without credentials or without TLS.
     pub async fn start(listener: TcpListener, mut config: ServerConfig) -> anyhow::Result<Self> {
+        let started_at = tidegate_log::host::read_boot_time();
         let address = listener.local_addr()?;
         let is_encrypted = config.tls.is_some() || config.is_plaintext_allowed;
-        (config.credentials).check_listen_address(address, is_encrypted)?;
+        config
+            .credentials
+            .check_listen_address(address, is_encrypted)?;
+        let key_generator = config.credentials.create_key_generator();
         let api_keys = config.credentials.apply_to(&mut config.node)?;
-        let (tls, expiry_monitor) = config
+        let (tls, certificate_monitor) = config
             .tls
             .as_ref()
-            .map(TlsFiles::load_acceptor)
+            .map(TlsFiles::follow_files)
             .transpose()?
             .unzip();
         let url = &config.node.member.url;
@@ -73,31 +78,39 @@ impl Server {
         let (pool, threads) =
             ThreadPool::start(config.node.thread_count.clamp(1, MAX_IO_THREAD_COUNT))?;
 
-        let cluster_secret = config.node.cluster_secret.clone();
+        let no_log_responder = (config.node.role != NodeRole::Log)
+            .then(|| NoLogResponder::new(config.node.cluster_secret.as_ref()))
+            .transpose()?;
+        let starting_node = Arc::new(StartingNode::new(config.node)?);
+        let connections = TaskTracker::new();
+        let acceptor = Arc::new(Acceptor {
+            pool: pool.clone(),
+            shutdown: Default::default(),
+            router: Router::new(starting_node.clone(), api_keys.clone(), origin_policy),
+            tls,
+            no_log_responder,
+            connections: connections.clone(),
+        });
+        let acceptor_task = AbortOnDropHandle::new(tokio::spawn(acceptor.clone().run(listener)));
+        let node = starting_node.load_node().await?;
         let service = Arc::new(Service {
-            node: Node::start(config.node).await?,
+            authenticator: Authenticator::new(api_keys, key_generator, node.clone()),
+            node,
             pool,
-            api_keys,
             is_fault_injection_enabled: config.is_fault_injection_enabled,
             budget: Default::default(),
             metrics: Default::default(),
-            shutdown: Default::default(),
+            shutdown: acceptor.shutdown.clone(),
         });
-        let connections = TaskTracker::new();
-        let acceptor = Arc::new(Acceptor {
-            router: Router::new(&service, origin_policy)?,
-            service: service.clone(),
-            tls,
-            no_log_responder: matches!(service.node, Node::Index(_))
-                .then(|| NoLogResponder::new(cluster_secret.as_ref()))
-                .transpose()?,
-            connections: connections.clone(),
-        });
+        // Requests may have waited while the node loaded its rows.
+        service.node.get_arrival_clock().record_poll(started_at);
+        acceptor.router.set_service(&service)?;
         Ok(Self {
+            _stall_monitor: AbortOnDropHandle::new(tokio::spawn(monitor_stalls(service.clone()))),
             service,
             connections,
-            _acceptor: AbortOnDropHandle::new(tokio::spawn(acceptor.run(listener))),
-            _expiry_monitor: expiry_monitor,
+            _acceptor: acceptor_task,
+            _certificate_monitor: certificate_monitor,
             _threads: threads,
         })
     }

@@ -3,29 +3,27 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::http::HeaderMap;
-use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use prost::Message;
-use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{Error, Result};
 use tidegate_node::{Node, ResponseAccount, ResponseCharge};
 use tidegate_proto::{request, response};
+use tidegate_scheduler::{WorkClass, yield_cpu};
 use tokio_util::sync::CancellationToken;
 
 use crate::endpoint::{Endpoint, OperationKind};
 use crate::metrics::RequestMetrics;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, MemoryBudget, Payload};
-use crate::security::{ApiKeys, Role};
+use crate::security::{AuditRecord, Authenticator, Caller};
 use crate::transport::ThreadPool;
 
 /// The state that all connections share.
 pub(crate) struct Service {
     pub node: Node,
     pub pool: Arc<ThreadPool>,
-    pub api_keys: ApiKeys,
+    pub authenticator: Authenticator,
     pub is_fault_injection_enabled: bool,
     pub budget: MemoryBudget,
     pub metrics: RequestMetrics,
@@ -34,12 +32,6 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    /// Returns the role of the caller that sent `headers`.
-    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Role> {
-        let authorization = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
-        self.api_keys.authenticate(authorization)
-    }
-
     /// Reports whether a load balancer should send requests to this node.
     pub(crate) fn is_ready(&self) -> bool {
         self.node.is_ready() && !self.shutdown.is_cancelled()
@@ -54,22 +46,42 @@ impl Service {
         if !matches!(kind, OperationKind::Search | OperationKind::BatchSearch) {
             return Ok(());
         }
-        (self.node.check_read_capacity()).inspect_err(|error| {
+        self.node.check_read_capacity().inspect_err(|error| {
             self.metrics
                 .record_batch(kind, 1, &[error.code], Duration::ZERO)
         })
     }
 
-    /// Authorizes, runs and measures one request.
-    pub(crate) async fn execute(&self, role: Role, body: Option<request::Body>) -> response::Body {
-        let (Some(kind), Some(body)) = (OperationKind::from_body(body.as_ref()), body) else {
+    /// Authorizes, runs and measures one request. `received_at` is that of its [`Payload`].
+    pub(crate) async fn execute(
+        &self,
+        caller: &Caller,
+        body: Option<request::Body>,
+        received_at: Option<Duration>,
+    ) -> response::Body {
+        let (Some(kind), Some(mut body)) = (OperationKind::from_body(body.as_ref()), body) else {
             let error = Error::invalid_argument("body must be an operation that this node knows");
             return response::Body::Error(error.into());
         };
         let started_at = Instant::now();
-        let response = match role.authorize(kind.get_role()) {
-            Ok(()) => self.node.execute(body).await,
-            Err(error) => response::Body::Error(error.into()),
+        let refuse = |error: Error| response::Body::Error(error.into());
+        let is_plain = matches!(caller, Caller::Configured(..)) && !AuditRecord::is_required(&body);
+        let response = match caller.authorize(kind.get_role()) {
+            Ok(()) if is_plain => {
+                self.node
+                    .set_write_arrival(&mut body, received_at, Duration::ZERO);
+                self.node.execute(body).await
+            }
+            // Boxed, so that the future of a plain request stays small.
+            Ok(()) => {
+                Box::pin(
+                    self.authenticator
+                        .execute_request(&self.node, caller, body, received_at),
+                )
+                .await
+                .unwrap_or_else(refuse)
+            }
+            Err(error) => refuse(error),
         };
         self.metrics.record(kind, &response, started_at.elapsed());
         response
@@ -79,7 +91,7 @@ impl Service {
     /// are handled on the compute pool.
     pub(crate) async fn execute_payload<E: Endpoint>(
         self: Arc<Self>,
-        role: Role,
+        caller: Caller,
         payload: Payload,
         decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
         encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
@@ -91,8 +103,12 @@ impl Service {
         );
         let run = async move {
             let request = decode(payload.as_slice())?;
+            let received_at = payload.received_at;
             let _reservation = payload.into_reservation();
-            let response = E::unwrap_response(self.execute(role, Some(request.into_body())).await)?;
+            let response = E::unwrap_response(
+                self.execute(&caller, Some(request.into_body()), received_at)
+                    .await,
+            )?;
             let response_bytes = response.encoded_len();
             if response_bytes > LARGE_PAYLOAD_BYTES {
                 let _charge = ResponseCharge::record(response_bytes);
@@ -114,17 +130,32 @@ impl Service {
         size_bytes: usize,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
-        let priority = match size_bytes {
-            ..=BULK_PAYLOAD_BYTES => ThreadPriority::Connections,
-            _ => self.node.get_bulk_priority(),
+        let class = match size_bytes {
+            ..=BULK_PAYLOAD_BYTES => WorkClass::Interactive,
+            _ => WorkClass::Bulk,
         };
+        let run = async {
+            // The thread pays for its previous payload.
+            yield_cpu();
+            compute()
+        };
+        self.pool.spawn_compute(class, run).boxed()
+    }
+
+    /// Runs `work` outside the I/O threads. Monitoring and change streams use it, because they must
+    /// not wait behind costly requests.
+    pub(crate) fn run_unpaced<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let work = ResponseAccount::get_current().wrap_future(work);
         self.pool
-            .spawn_compute(priority, async { compute() })
+            .spawn_compute(WorkClass::Interactive, work)
             .boxed()
     }
 
     /// Does the same for the first poll of `request`, which decodes and validates it. The rest holds
-    /// permits that other requests wait for, so it runs at the normal priority.
+    /// permits that other requests wait for, so it is not paced.
     pub(crate) fn spawn_request<T: Send + 'static>(
         &self,
         size_bytes: usize,
@@ -134,9 +165,7 @@ impl Service {
         let mut request = ResponseAccount::get_current().wrap_future(request).boxed();
         let start = move || match (&mut request).now_or_never() {
             Some(output) => ready(output).boxed(),
-            None => pool
-                .spawn_compute(ThreadPriority::Connections, request)
-                .boxed(),
+            None => pool.spawn_compute(WorkClass::Interactive, request).boxed(),
         };
         self.spawn_compute(size_bytes, start).flatten().boxed()
     }

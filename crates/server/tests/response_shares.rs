@@ -28,12 +28,17 @@ async fn unsent_responses_of_one_key_leave_another_key_its_share() {
         Reply::receive(request.body(body.to_string()))
     };
     let settings = json!({"dimension": 2, "metric": "l2"});
-    (send_request(0, Method::PUT, NOTES, settings).await).expect_success();
+    send_request(0, Method::PUT, NOTES, settings)
+        .await
+        .expect_success();
     let ids = Vec::from_iter((0..20).map(|id: u32| id.to_string()));
-    let upserts = (ids.iter())
+    let upserts = ids
+        .iter()
         .map(|id| json!({"id": id, "vector": [1, 0], "attributes": {"text": "x".repeat(60_000)}}));
     let write = json!({"upserts": Value::from_iter(upserts), "timeout_ms": 60_000});
-    (send_request(0, Method::POST, WRITE, write).await).expect_success();
+    send_request(0, Method::POST, WRITE, write)
+        .await
+        .expect_success();
     let read = json!({"ids": ids, "consistency": "strong", "timeout_ms": 60_000});
     let get_rows = |key_index| send_request(key_index, Method::POST, GET, read.clone());
     let record_charge = |key_index: usize, byte_count| {
@@ -62,6 +67,7 @@ async fn unsent_responses_of_one_key_leave_another_key_its_share() {
             timeout_ms: Some(60_000),
             ..Default::default()
         }),
+        ..Default::default()
     };
     assert_eq!(
         connection.call(request).await.unwrap().rows.len(),

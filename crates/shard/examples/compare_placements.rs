@@ -21,6 +21,8 @@ use tidegate_store::{Snapshot, Store};
 
 /// Neighbors beyond these count as absent from their shards, which only widens a search.
 const KNOWN_NEIGHBOR_COUNT: usize = 300;
+/// With `--two-topics`, one in this many queries is the sum of two.
+const TWO_TOPIC_INTERVAL: usize = 50;
 
 #[derive(Parser)]
 struct Args {
@@ -36,6 +38,9 @@ struct Args {
     /// Store each row in one shard only
     #[arg(long)]
     disjoint: bool,
+    /// Make 2% of the queries the sum of two, and also report their recall
+    #[arg(long)]
+    two_topics: bool,
 }
 
 /// One kind of search, with the rows that it can return.
@@ -52,6 +57,18 @@ fn main() -> anyhow::Result<()> {
     let base = read_npy(args.data_directory.join("base.npy"))?;
     let mut queries = read_npy(args.data_directory.join("queries.npy"))?;
     queries.values.truncate(args.queries * base.dimension);
+    if args.two_topics {
+        for group in queries
+            .values
+            .chunks_exact_mut(TWO_TOPIC_INTERVAL * base.dimension)
+        {
+            let (first, others) = group.split_at_mut(base.dimension);
+            first
+                .iter_mut()
+                .zip(others)
+                .for_each(|(value, other)| *value += *other);
+        }
+    }
     let workloads = create_workloads(&base, &queries, args.wide)?;
     let snapshot = load_rows(&base)?;
     let collection = snapshot
@@ -63,6 +80,7 @@ fn main() -> anyhow::Result<()> {
         let start = Instant::now();
         let choices = LayoutChoices {
             allows_overlap: !args.disjoint,
+            allows_hubs: !args.disjoint,
             ..LayoutChoices::new(shard_count, PlacementPolicy::Neighborhood)
         };
         let layout = Arc::new(Layout::train(&snapshot, choices).0);
@@ -96,7 +114,14 @@ fn main() -> anyhow::Result<()> {
             filter: None,
             is_exact: false,
         };
-        run_searches(&prober, query, &queries, &workloads, &row_shards);
+        run_searches(
+            &prober,
+            query,
+            &queries,
+            &workloads,
+            &row_shards,
+            args.two_topics,
+        );
     }
     Ok(())
 }
@@ -156,18 +181,20 @@ fn load_rows(base: &Matrix) -> anyhow::Result<Snapshot> {
             .apply_batch(Timestamp(1), &[command.encode()])
             .remove(0)
     };
-    apply(Operation::CreateCollection(CollectionSettings {
-        dimension: base.dimension,
-        metric: Metric::Cosine,
-    }))?;
+    apply(Operation::CreateCollection(CollectionSettings::new(
+        base.dimension,
+        Metric::Cosine,
+    )))?;
     for first_row in (0..base.get_row_count()).step_by(1000) {
         let ids = Vec::from_iter(
             (first_row..base.get_row_count())
                 .take(1000)
                 .map(|row| row.to_string()),
         );
-        let upserts =
-            (ids.iter().zip(first_row..)).map(|(id, row)| Upsert::new(id, base.get_row(row), "{}"));
+        let upserts = ids
+            .iter()
+            .zip(first_row..)
+            .map(|(id, row)| Upsert::new(id, base.get_row(row), "{}"));
         apply(Operation::Write(Write {
             upserts: upserts.collect(),
             ..Write::default()
@@ -183,6 +210,7 @@ fn run_searches(
     queries: &Matrix,
     workloads: &[Workload],
     row_shards: &[RowShards],
+    has_two_topics: bool,
 ) {
     let shard_count = prober.get_layout().get_shard_count() as usize;
     let query_count = queries.get_row_count();
@@ -242,6 +270,14 @@ fn run_searches(
             compute_peak_ratio(&loads),
             time / measured_count as u32,
         );
+        if has_two_topics {
+            let counts = (query_count / 2..)
+                .zip(found_counts)
+                .filter(|(index, _)| index % TWO_TOPIC_INTERVAL == 0);
+            let counts = Vec::from_iter(counts.map(|(_, count)| count));
+            let recall = counts.iter().sum::<usize>() as f64 / (counts.len() * workload.k) as f64;
+            println!("    between two topics: recall {recall:.4}");
+        }
     }
 }
 

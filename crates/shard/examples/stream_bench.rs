@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use prost::Message;
 use rand::prelude::*;
 use tidegate_core::command::{Operation, Upsert, Write};
-use tidegate_core::{ClusterIdentity, CollectionSettings, Command, Metric, Result, Timestamp};
+use tidegate_core::{ClusterTerm, CollectionSettings, Command, Metric, Result, Timestamp};
 use tidegate_dataset::{Generator, Matrix};
 use tidegate_index::{EngineOptions, IndexEngine};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
@@ -51,11 +51,11 @@ struct Arguments {
 struct CurrentLog;
 
 impl LogState for CurrentLog {
-    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
-        Some(ClusterIdentity::default())
+    fn get_read_term(&self) -> Option<ClusterTerm> {
+        Some(ClusterTerm::default())
     }
 
-    fn check_token(&self, _identity: ClusterIdentity, _timestamp: Timestamp) -> Result<()> {
+    fn check_token(&self, _term: ClusterTerm, _timestamp: Timestamp) -> Result<()> {
         Ok(())
     }
 
@@ -222,10 +222,7 @@ fn main() -> anyhow::Result<()> {
         random: SmallRng::seed_from_u64(1),
         start_time: Instant::now(),
     };
-    let settings = CollectionSettings {
-        dimension: arguments.dimension,
-        metric: Metric::Cosine,
-    };
+    let settings = CollectionSettings::new(arguments.dimension, Metric::Cosine);
     workload.apply(&[encode(Operation::CreateCollection(settings))]);
     for start in (0..arguments.rows).step_by(1_000) {
         let commands = Vec::from_iter(
@@ -279,6 +276,7 @@ fn main() -> anyhow::Result<()> {
         shard,
     };
     let config = HostedShardConfig {
+        shard_count: arguments.shards,
         sketch_bytes: 0,
         quarantine_directory: directory.path().join("diverged"),
         key: create_key(0),

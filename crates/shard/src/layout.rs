@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tidegate_core::{CollectionId, Error, Result};
@@ -35,24 +34,24 @@ pub struct ShardKey {
 /// The layouts among which training chooses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LayoutChoices {
-    /// Without a collection to train on, the lowest is chosen.
-    pub shard_counts: RangeInclusive<u32>,
+    /// The number of shards.
+    pub shard_count: u32,
     /// How rows are placed.
     pub policy: PlacementPolicy,
     /// Whether a row may be stored in several shards.
     pub allows_overlap: bool,
-    /// The cores of an index node.
-    pub core_count: u32,
+    /// Whether every shard stores the hubs, which needs cluster version 4.
+    pub allows_hubs: bool,
 }
 
 impl LayoutChoices {
-    /// Returns the choices with exactly `shard_count` shards, on nodes of one core.
+    /// Returns the choices that allow overlap and hubs.
     pub fn new(shard_count: u32, policy: PlacementPolicy) -> Self {
         Self {
-            shard_counts: shard_count..=shard_count,
+            shard_count,
             policy,
             allows_overlap: true,
-            core_count: 1,
+            allows_hubs: true,
         }
     }
 }
@@ -89,17 +88,16 @@ impl Layout {
         key.strip_prefix(METADATA_KEY_PREFIX)?.parse().ok()
     }
 
-    /// Plans a layout for the rows of `snapshot`, and reports the collections that it trained on. The
-    /// largest collection decides the shard count.
+    /// Plans a layout for the rows of `snapshot`, and reports the collections that it trained on.
     pub fn train(
         snapshot: &Snapshot,
-        mut choices: LayoutChoices,
+        choices: LayoutChoices,
     ) -> (Self, BTreeMap<CollectionId, TrainedCollection>) {
-        let mut layout = Self::new(snapshot.get_timestamp().0, *choices.shard_counts.start());
+        let mut layout = Self::new(snapshot.get_timestamp().0, choices.shard_count);
         let mut tables: Vec<_> = snapshot.list_tables().collect();
         tables.sort_by_key(|table| Reverse(table.get_row_count()));
         let mut trained_collections = BTreeMap::new();
-        let min_row_count = count_min_training_rows(choices.policy, *choices.shard_counts.end());
+        let min_row_count = count_min_training_rows(choices.policy, choices.shard_count);
         for table in tables {
             let (id, row_count) = (table.get_collection().id, table.get_row_count() as u64);
             let placement = match layout.encode().len() < MAX_LAYOUT_BYTES {
@@ -108,11 +106,9 @@ impl Layout {
             };
             // The planner requests layouts until every collection of this size is reported.
             let is_large = min_row_count.is_some_and(|count| row_count >= count);
-            let placement = placement.or(is_large.then_some((Placement::Hash, layout.shard_count)));
-            let Some((placement, shard_count)) = placement else {
+            let Some(placement) = placement.or(is_large.then_some(Placement::Hash)) else {
                 continue;
             };
-            (layout.shard_count, choices.shard_counts) = (shard_count, shard_count..=shard_count);
             let trained = TrainedCollection {
                 row_count,
                 is_neighborhood: placement.depends_on_vector(),
@@ -153,11 +149,11 @@ impl Layout {
     }
 
     /// Returns the shards of a row. It calls `read_vector` only if the placement needs the vector.
-    pub fn assign_row<'a>(
+    pub fn assign_row<V: AsRef<[f32]>>(
         &self,
         collection: CollectionId,
         id: &str,
-        read_vector: impl FnOnce() -> &'a [f32],
+        read_vector: impl FnOnce() -> V,
     ) -> RowShards {
         self.get_placement(collection)
             .assign_row(self.shard_count, id, read_vector)

@@ -2,11 +2,10 @@
 //! the vector index, as the shard map in the log assigns them.
 
 pub mod coordinator;
-mod encoding;
-mod guests;
 mod hosted;
 mod layout;
 mod map;
+mod overlap;
 mod placement;
 mod planner;
 mod probing;
@@ -30,4 +29,4 @@ pub use planner::{
 pub use probing::{Probe, ProbeQuery, Prober, ShardList};
 pub use publisher::{LogState, Publisher, PublisherOptions};
 pub use sketches::{RowBound, RowBounds, SketchQuery, SketchTable};
-pub use topology::{MapState, Overview, Topology};
+pub use topology::{MapState, Overview, Topology, estimate_row_bytes};

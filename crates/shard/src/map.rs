@@ -28,9 +28,9 @@ pub enum PlacementPolicy {
 /// What the operator has asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSettings {
-    /// The number of shards. `None` follows the number of index nodes.
+    /// The number of shards. `None` selects the least that the index nodes' memory and cores allow.
     pub shard_count: Option<u32>,
-    /// The least copies of each shard in each replica; further nodes are spares. `None` uses every
+    /// The copies of each shard in each replica; further nodes are spares. `None` uses every
     /// node, with at least one copy.
     pub copy_count: Option<u32>,
     /// How new layouts place rows.
@@ -103,6 +103,13 @@ pub struct IndexNode {
     pub copies: Vec<ShardCopy>,
 }
 
+impl IndexNode {
+    /// Returns whether it has been removed, and has no copy left.
+    pub fn is_drained(&self) -> bool {
+        self.is_leaving && self.copies.is_empty()
+    }
+}
+
 /// The assignment of shards to index nodes. Its encoding is part of the stored format.
 ///
 /// Any complete layout gives a right answer, so an outdated map costs only a retry.
@@ -142,7 +149,8 @@ impl ShardMap {
     /// Returns the shards of the active layout that `node` serves.
     pub fn list_served_shards(&self, node: &IndexNode) -> Vec<u32> {
         let layout = self.get_active_layout_id();
-        (node.copies.iter())
+        node.copies
+            .iter()
             .filter(|copy| copy.key.layout == layout && copy.state == CopyState::Serving)
             .map(|copy| copy.key.shard)
             .collect()
@@ -183,7 +191,8 @@ impl ShardMap {
                 .iter()
                 .flat_map(|layout| self.group_copies(layout)),
         );
-        (shards.filter(|(_, copies)| !copies.iter().any(is_usable)))
+        shards
+            .filter(|(_, copies)| !copies.iter().any(is_usable))
             .map(|(shard, _)| shard)
             .collect()
     }

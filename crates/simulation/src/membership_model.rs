@@ -5,8 +5,11 @@
 //! [`MembershipRecords::find_revivable_membership`] allows. Any quorum stores each entry, and the other
 //! nodes fall behind. Before each change, the operator may update the seeds of one voter.
 //!
-//! In every state, all nodes reboot. Any minority of the voters and all retired nodes have old or empty
+//! In every state, all nodes reboot. Up to half of the voters and all retired nodes have old or empty
 //! disks, and the retired nodes have no seeds. Each voter then runs [`Rejoin`].
+//!
+//! No voter may recover without a committed entry, and the voters must recover without the retired
+//! nodes. Elections, uncommitted entries and aliases of URLs are not modelled.
 
 use std::collections::BTreeSet;
 
@@ -50,6 +53,8 @@ pub struct MembershipModel {
     pub max_changes: usize,
     /// How many of the first changes only add a voter.
     pub initial_addition_count: usize,
+    /// Whether any quorum stores an entry, rather than all voters.
+    pub has_lagging_voters: bool,
 }
 
 /// The old and new voters of a membership entry. They are equal unless it is a joint entry.
@@ -82,6 +87,7 @@ pub enum Action {
 }
 
 const IS_SAFE: &str = "no voter recovers without a committed entry";
+const IS_SAFE_WITH_HALF_INTACT: &str = "half of the voters on old disks do not recover";
 const IS_LIVE: &str = "the voters recover without the retired nodes";
 const IS_USEFUL: &str = "every node becomes a voter";
 
@@ -106,10 +112,14 @@ fn get_voters([old, new]: Entry) -> NodeMask {
     old | new
 }
 
+fn is_quorum(entry: Entry, nodes: NodeMask) -> bool {
+    entry
+        .iter()
+        .all(|voters| 2 * (voters & nodes).count_ones() > voters.count_ones())
+}
+
 fn iter_quorums(entry: Entry) -> impl Iterator<Item = NodeMask> {
-    iter_subsets(get_voters(entry)).filter(move |subset| {
-        (entry.iter()).all(|voters| 2 * (voters & subset).count_ones() > voters.count_ones())
-    })
+    iter_subsets(get_voters(entry)).filter(move |&subset| is_quorum(entry, subset))
 }
 
 fn make_position(index: usize) -> LogPosition {
@@ -129,6 +139,14 @@ impl State {
         for node in iter_nodes(storing_nodes) {
             self.log_lengths[node] = self.log.len();
         }
+    }
+
+    /// Returns the nodes that the first `length` entries have removed.
+    fn get_removed_nodes(&self, length: usize) -> NodeMask {
+        let used = self.log[..length]
+            .iter()
+            .fold(0, |used, entry| used | entry[1]);
+        used & !get_voters(self.log[length - 1])
     }
 
     fn build_history(&self, indexes: std::ops::Range<usize>) -> MembershipRecords<ReplicaId> {
@@ -154,9 +172,12 @@ impl MembershipModel {
     ///
     /// If the rule is safe only because it prevents recoveries or growth.
     pub fn check(self) -> Result<usize, Vec<Action>> {
-        let checker = (self.checker()).finish_when(stateright::HasDiscoveries::AnyFailures);
+        let checker = self
+            .checker()
+            .finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();
-        if let Some(path) = checker.discovery(IS_SAFE) {
+        let loss = checker.discovery(IS_SAFE);
+        if let Some(path) = loss.or_else(|| checker.discovery(IS_SAFE_WITH_HALF_INTACT)) {
             return Err(path.into_actions());
         }
         checker.assert_properties();
@@ -190,14 +211,15 @@ impl MembershipModel {
     fn can_remove_stopped_voters(&self, state: &State, running: NodeMask) -> bool {
         let voters = get_voters(state.get_last_entry());
         voters & !running == 0
-            || (iter_nodes(voters & !running).chain(iter_nodes(voters & running)))
+            || iter_nodes(voters & !running)
+                .chain(iter_nodes(voters & running))
                 .filter_map(|node| self.complete_change(state, voters & !(1 << node), running))
                 .any(|state| self.can_remove_stopped_voters(&state, running))
     }
 
     /// Returns the state after the `running` nodes have changed to `voters`, unless that is refused.
     fn complete_change(&self, state: &State, voters: NodeMask, running: NodeMask) -> Option<State> {
-        let has_quorum = iter_quorums([voters; 2]).any(|quorum| quorum == voters & running);
+        let has_quorum = is_quorum([voters; 2], running);
         (has_quorum && self.is_change_accepted(state, voters, running)).then(|| {
             let mut state = state.clone();
             state.append_entry([state.get_last_entry()[1], voters], running);
@@ -226,6 +248,11 @@ impl MembershipModel {
             .collect()
     }
 
+    fn iter_storing_sets(&self, entry: Entry) -> impl Iterator<Item = NodeMask> {
+        iter_quorums(entry)
+            .filter(move |&nodes| self.has_lagging_voters || nodes == get_voters(entry))
+    }
+
     fn is_change_accepted(&self, state: &State, voters: NodeMask, informed: NodeMask) -> bool {
         let first_index = match self.rule {
             MembershipRule::SkipCheck => return true,
@@ -238,14 +265,15 @@ impl MembershipModel {
             ProposedVoter {
                 replica,
                 url: replica,
-                seeds: Some(seeds.map(|seed| (seed, seed)).collect()),
+                seeds: seeds.map(|seed| (seed, seed)).collect(),
                 committed_membership: state.log_lengths[replica as usize]
                     .checked_sub(1)
                     .map(make_position),
             }
         }));
         let current_voters = list_replicas(state.get_last_entry()[0]);
-        (state.build_history(first_index..state.log.len()))
+        state
+            .build_history(first_index..state.log.len())
             .find_revivable_membership(
                 &current_voters
                     .into_iter()
@@ -320,11 +348,28 @@ impl MembershipModel {
         })
     }
 
+    /// Returns whether any half of four or more voters prevents a revival, once it has stored the whole log.
+    fn is_safe_with_half_intact(&self, state: &State) -> bool {
+        let [old, voters] = state.get_last_entry();
+        let mut state = state.clone();
+        state.log_lengths.fill(state.log.len());
+        let mut halves =
+            iter_subsets(voters).filter(|subset| 2 * subset.count_ones() == voters.count_ones());
+        old != voters
+            || voters.count_ones() == 2
+            || halves.all(|intact| {
+                // No seeds make a recovery await the URLs that it knows as removed.
+                !(1..state.log.len())
+                    .filter(|&length| intact & !state.get_removed_nodes(length) != 0)
+                    .any(|length| self.can_revive_prefix(&state, length, intact))
+            })
+    }
+
     fn is_live(&self, state: &State) -> bool {
         let voters = get_voters(state.get_last_entry());
         let history = state.build_history(0..state.log.len());
         iter_nodes(voters).all(|node| {
-            (self.run_recovery(state, &history, voters, node))
+            self.run_recovery(state, &history, voters, node)
                 .is_some_and(|fence| fence.last_log == Some(make_position(state.log.len() - 1)))
         })
     }
@@ -343,11 +388,11 @@ impl Model for MembershipModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let [old, new] = state.get_last_entry();
         if old != new {
-            return actions.extend(iter_quorums([new, new]).map(Action::FinishChange));
+            return actions.extend(self.iter_storing_sets([new, new]).map(Action::FinishChange));
         }
         for voters in self.list_next_voters(state) {
             for prepared_nodes in iter_choices(old & voters) {
-                actions.extend(iter_quorums([old, voters]).map(|storing_nodes| {
+                actions.extend(self.iter_storing_sets([old, voters]).map(|storing_nodes| {
                     Action::StartChange {
                         voters,
                         prepared_nodes,
@@ -371,7 +416,8 @@ impl Model for MembershipModel {
                     state.seeds[node] = old | voters;
                 }
                 // The voters that do not store the entry stop just after this check.
-                (self.is_change_accepted(&state, voters, voters)).then_some(())?;
+                self.is_change_accepted(&state, voters, voters)
+                    .then_some(())?;
                 // A new node first catches up as a learner.
                 for node in iter_nodes(voters & !old) {
                     state.log_lengths[node] = state.log.len();
@@ -397,6 +443,7 @@ impl Model for MembershipModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(IS_SAFE, Self::is_safe),
+            Property::always(IS_SAFE_WITH_HALF_INTACT, Self::is_safe_with_half_intact),
             Property::always(IS_LIVE, Self::is_live),
             Property::<Self>::sometimes(IS_USEFUL, |model, state| {
                 state.get_last_entry() == [(1 << model.node_count) - 1; 2]

@@ -99,7 +99,9 @@ impl RecordModel {
     ///
     /// If the rule is safe only because it admits no record at all.
     pub fn check(self) -> Result<usize, Vec<(usize, Action)>> {
-        let checker = (self.checker()).finish_when(stateright::HasDiscoveries::AnyFailures);
+        let checker = self
+            .checker()
+            .finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();
         if let Some(path) = checker.discovery(IS_SAFE) {
             return Err(path.into_actions());
@@ -129,7 +131,8 @@ impl RecordModel {
             let report = RecordReport {
                 record_id: Some(replica.machine.into()),
                 is_admitted: replica.is_admitted || is_trusted,
-                confirmations: (confirmations.filter_map(|(peer, m)| Some((peer, m?.into()))))
+                confirmations: confirmations
+                    .filter_map(|(peer, m)| Some((peer, m?.into())))
                     .collect(),
             };
             (member as u32, report)
@@ -197,7 +200,9 @@ impl Model for RecordModel {
             for mask in (0..1u8 << self.replica_count).filter(|mask| mask >> index & 1 == 0) {
                 add(Action::AdmitByRecord(mask));
                 if mask.count_ones() as usize == self.replica_count / 2 + 1
-                    && (self.iter_members(mask)).all(|peer| state.replicas[peer].is_admitted)
+                    && self
+                        .iter_members(mask)
+                        .all(|peer| state.replicas[peer].is_admitted)
                 {
                     add(Action::AdmitByEntry(mask));
                 }

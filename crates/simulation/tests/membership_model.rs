@@ -7,6 +7,7 @@ const FOUR_NODES: MembershipModel = MembershipModel {
     node_count: 4,
     max_changes: 5,
     initial_addition_count: 0,
+    has_lagging_voters: true,
 };
 
 /// Two of five voters can have old disks at once.
@@ -32,6 +33,18 @@ fn no_earlier_membership_recovers_after_a_removal_from_five_voters() {
         max_changes: 5,
         initial_addition_count: 4,
         ..FIVE_NODES
+    };
+    println!("{} states", model.check().unwrap());
+}
+
+#[test]
+fn no_earlier_membership_recovers_after_growth_to_six_voters() {
+    let model = MembershipModel {
+        node_count: 6,
+        max_changes: 6,
+        initial_addition_count: 5,
+        has_lagging_voters: false,
+        ..FOUR_NODES
     };
     println!("{} states", model.check().unwrap());
 }

@@ -5,6 +5,10 @@ use std::process::Command;
 /// Returns whether the run passed, and its output.
 fn run_simulation(arguments: &str) -> (bool, String) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_simulate"));
+    // The replicas flush real files, which takes most of the time on a disk.
+    if std::path::Path::new("/dev/shm").is_dir() {
+        command.env("TMPDIR", "/dev/shm");
+    }
     let output = command.args(arguments.split(' ')).output().unwrap();
     let text = [output.stdout, output.stderr].concat();
     (
@@ -15,6 +19,7 @@ fn run_simulation(arguments: &str) -> (bool, String) {
 
 #[test]
 fn promises_hold_under_faults() {
+    let mut has_interrupted_transfer = false;
     for arguments in [
         "--replicas=3 --seed-count=4 --seconds=10",
         "--replicas=5 --seed-count=2 --seconds=10",
@@ -25,7 +30,35 @@ fn promises_hold_under_faults() {
     ] {
         let (has_passed, output) = run_simulation(arguments);
         assert!(has_passed, "simulate {arguments}:\n{output}");
+        has_interrupted_transfer |= output.matches(" interrupted transfers").count()
+            > output.matches(" 0 interrupted transfers").count();
     }
+    assert!(has_interrupted_transfer);
+}
+
+/// Requires that some run has reached each of the `states` that its summary counts.
+fn assert_states_are_reached(arguments: &str, states: &[&str]) {
+    let (has_passed, output) = run_simulation(arguments);
+    assert!(has_passed, "simulate {arguments}:\n{output}");
+    for state in states {
+        let zero_count = output.matches(&format!(" 0 {state}")).count();
+        assert!(
+            output.matches(state).count() > zero_count,
+            "no {state}:\n{output}"
+        );
+    }
+}
+
+#[test]
+fn forced_recoveries_among_current_disks_lose_no_write_and_no_token() {
+    let arguments = "--replicas=3 --seed-count=8 --seconds=10 --forced-recoveries";
+    assert_states_are_reached(arguments, &["forced recoveries"]);
+}
+
+#[test]
+fn a_damaged_row_never_outvotes_the_intact_one() {
+    let arguments = "--replicas=3 --seed-count=8 --seconds=10 --damaged-rows";
+    assert_states_are_reached(arguments, &["disputes"]);
 }
 
 #[test]
@@ -42,9 +75,12 @@ fn the_seed_determines_the_history() {
 
 #[test]
 fn a_lost_write_is_reported() {
-    let (has_passed, output) = run_simulation("--replicas=3 --seconds=3 --lose-all-disks");
-    assert!(
-        !has_passed && output.contains("an acknowledged write was lost"),
-        "{output}"
-    );
+    for seed in 1..=3 {
+        let arguments = format!("--replicas=3 --seconds=3 --lose-all-disks --seed={seed}");
+        let (has_passed, output) = run_simulation(&arguments);
+        assert!(
+            !has_passed && output.contains("an acknowledged write was lost"),
+            "{output}"
+        );
+    }
 }

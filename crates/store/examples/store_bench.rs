@@ -31,6 +31,12 @@ struct Arguments {
     rows: usize,
     #[arg(long, default_value_t = 64)]
     dimension: usize,
+    /// The size of a text attribute in each row.
+    #[arg(long, default_value_t = 0)]
+    text_bytes: usize,
+    /// Single-row writes between two purges. Without it there are none.
+    #[arg(long)]
+    purge_interval: Option<u64>,
     #[arg(long, default_value_t = 1)]
     collections: u64,
     /// Single-row writes after the load.
@@ -56,6 +62,8 @@ impl ChangeListener for IdleListener {
 struct Workload {
     random: SmallRng,
     vector: Vec<f32>,
+    /// The last member of the attributes, with its comma.
+    text_member: String,
     names: &'static [String],
     live_ids: Vec<u64>,
     next_id: u64,
@@ -81,8 +89,9 @@ impl Workload {
             (
                 format!("note-{id}"),
                 format!(
-                    r#"{{"created":{created},"priority":{},"team":"team-{team}"}}"#,
-                    id % 5
+                    r#"{{"created":{created},"priority":{},"team":"team-{team}"{}}}"#,
+                    id % 5,
+                    self.text_member
                 ),
             )
         };
@@ -147,6 +156,11 @@ impl Driver {
             });
         }
         self.batch_times.push(start.elapsed());
+        while self.writer.get_store().check_checkpoint_backlog().is_err()
+            && !self.writer.is_checkpoint_due()
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         assert!(results.iter().all(Result::is_ok), "{results:?}");
         self.unreleased.push_back(timestamp);
         while let Some(old) = self
@@ -220,6 +234,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut workload = Workload {
         random: SmallRng::seed_from_u64(arguments.seed),
         vector: vec![0.5; dimension],
+        text_member: match arguments.text_bytes {
+            0 => String::new(),
+            size_bytes => format!(r#","text":"{}""#, "x".repeat(size_bytes)),
+        },
         names: Vec::from_iter((0..collections).map(|index| format!("notes-{index}"))).leak(),
         live_ids: (0..rows as u64).collect(),
         next_id: rows as u64,
@@ -227,10 +245,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
 
     for collection in 0..collections {
-        let settings = CollectionSettings {
-            dimension,
-            metric: Metric::Cosine,
-        };
+        let settings = CollectionSettings::new(dimension, Metric::Cosine);
         driver.apply(
             start_ms,
             &[workload.encode(collection, Operation::CreateCollection(settings))],
@@ -246,7 +261,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let zipf = Zipf::new(rows as f64, 0.99)?;
     let initial_written_bytes = read_process_counter("io", "wchar:");
-    let mut command_bytes = 0;
+    let (mut command_bytes, mut purge_time) = (0, Duration::ZERO);
     for write_count in (0..writes as u64).step_by(batch_size) {
         workload.unix_millis = start_ms + write_count * 1000 / arguments.write_rate;
         let commands: Vec<_> = (0..batch_size)
@@ -254,6 +269,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .collect();
         command_bytes += commands.iter().map(Vec::len).sum::<usize>();
         driver.apply(workload.unix_millis, &commands);
+        if arguments.purge_interval.is_some_and(|interval| {
+            (write_count + batch_size as u64) % interval < batch_size as u64
+        }) {
+            let timestamp = driver.writer.write_checkpoint(Vec::new())?.timestamp;
+            driver.subscription.release_through(timestamp);
+            let start = Instant::now();
+            store.purge_expired_rows(timestamp)?;
+            purge_time += start.elapsed();
+        }
     }
     driver.report("single-row writes", writes, rows);
     let disk_bytes: u64 = driver
@@ -265,7 +289,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .sum();
     let written_bytes = read_process_counter("io", "wchar:") - initial_written_bytes;
     println!(
-        "checkpoints: {:.2} bytes written for each command byte; {} bytes a row on disk",
+        "checkpoints: {:.2} bytes written for each command byte; {} bytes a row on disk; {purge_time:.1?} of purges",
         written_bytes as f64 / command_bytes as f64,
         disk_bytes / rows as u64
     );
@@ -281,9 +305,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     );
     println!("delete by filter: {:.1?}", driver.batch_times[0]);
     drop((driver, store));
-    let start = Instant::now();
+    let (start, initial_read_bytes) = (Instant::now(), read_process_counter("io", "rchar:"));
     let (store, _writer) = Store::open(directory.path(), StoreOptions::default())?;
-    println!("restart: {:.2?}", start.elapsed());
+    let read_bytes = read_process_counter("io", "rchar:") - initial_read_bytes;
+    println!(
+        "restart: {:.2?}; {} bytes read a row",
+        start.elapsed(),
+        read_bytes / rows
+    );
     assert_eq!(store.pin_latest().compute_digest(), digest);
     Ok(())
 }

@@ -6,10 +6,10 @@ use tidegate_core::{CollectionId, Timestamp};
 use tidegate_filter::Filter;
 
 use crate::pins::{PinId, PinRegistry};
-use crate::{Collection, Snapshot};
+use crate::{Collection, Slot, Snapshot};
 
 /// The effect of one applied batch. A collection that it both creates and drops is only in
-/// `catalog_events`, and so is a change of name.
+/// `catalog_events`, and so is a change of name, aliases or `text_attributes`.
 #[derive(Clone, Debug, Default)]
 pub struct ChangeBatch {
     /// The applied timestamp after the batch.
@@ -45,6 +45,10 @@ pub enum CatalogChange {
     Defined,
     /// The collection got another name. It keeps its id, rows and indexes.
     Renamed,
+    /// The collection got other `text_attributes`. It keeps its other indexes.
+    TextAttributesSet,
+    /// The collection got other aliases.
+    AliasesSet,
     /// The collection was dropped, after these changes to its rows in the same batch.
     Dropped(Option<TableChanges>),
 }
@@ -55,9 +59,9 @@ pub struct TableChanges {
     /// The collection.
     pub collection: CollectionId,
     /// Slots of new versions.
-    pub inserted: Vec<u32>,
+    pub inserted: Vec<Slot>,
     /// Slots of versions that were overwritten or deleted.
-    pub expired: Vec<u32>,
+    pub expired: Vec<Slot>,
 }
 
 /// Receives the change stream on the thread that applies the log, so it must return quickly.
@@ -80,7 +84,7 @@ pub trait ChangeListener: Send + Sync {
         _collection: CollectionId,
         _filter: &Filter,
         _max_count: usize,
-    ) -> Option<Vec<u32>> {
+    ) -> Option<Vec<Slot>> {
         None
     }
 }
@@ -96,9 +100,15 @@ pub struct Subscription {
 impl Subscription {
     /// Returns a snapshot at `timestamp`, without allocating.
     ///
-    /// Returns `None` if `timestamp` is below the floor or not applied yet, or after a reset.
+    /// Returns `None` if `timestamp` is below the floor, incomplete or not applied yet, or after a reset.
     pub fn pin(&self, timestamp: Timestamp) -> Option<Snapshot> {
         self.registry.pin_at(self.id, timestamp).map(Snapshot)
+    }
+
+    /// Returns the end of the last [difference](crate::difference), below which snapshots are
+    /// incomplete. It is [`Timestamp::MAX`] while one is applied.
+    pub fn get_complete_timestamp(&self) -> Timestamp {
+        self.registry.get_complete_timestamp()
     }
 
     /// Returns a snapshot at the applied timestamp through which every unreleased version is
@@ -107,7 +117,7 @@ impl Subscription {
         self.registry.pin_retained(self.id, None).map(Snapshot)
     }
 
-    /// Like [`pin_retained`](Self::pin_retained), at a `timestamp` that [`pin`](Self::pin) accepts.
+    /// Like [`pin_retained`](Self::pin_retained), at an applied `timestamp` from the floor on.
     pub fn pin_retained_at(&self, timestamp: Timestamp) -> Option<Snapshot> {
         let pin = self.registry.pin_retained(self.id, Some(timestamp));
         pin.map(Snapshot)

@@ -1,7 +1,7 @@
 //! An incremental checksum of the store's content, and its values at agreed timestamps.
 //!
 //! Nodes compare these values, so every function here is part of the peer protocol: changing one
-//! needs a new cluster version. See `journal/checksums.md`.
+//! needs a new cluster version. See `journal/decisions/rows/checksums.md`.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -141,9 +141,28 @@ impl Row<'_> {
 
     #[inline]
     pub(crate) fn compute_checksum(&self) -> u64 {
-        let fields = [self.content_checksum.into(), self.commit_timestamp.0];
-        xxh3_64(bytemuck::bytes_of(&fields))
+        compute_row_checksum(self.content_checksum, self.commit_timestamp)
     }
+}
+
+#[inline]
+pub(crate) fn compute_row_checksum(content_checksum: u32, commit_timestamp: Timestamp) -> u64 {
+    xxh3_64(bytemuck::bytes_of(&[
+        content_checksum.into(),
+        commit_timestamp.0,
+    ]))
+}
+
+/// Like [`Row::compute_checksum_term`], for a row of which only these fields are known.
+pub(crate) fn compute_checksum_term(
+    collection: CollectionId,
+    commit_timestamp: Timestamp,
+    content_checksum: u32,
+) -> u64 {
+    weight_by_collection(
+        compute_row_checksum(content_checksum, commit_timestamp),
+        collection,
+    )
 }
 
 /// The factor is odd, so the multiplication maps different sums to different values.

@@ -11,8 +11,9 @@ use crate::{Snapshot, Store};
 
 /// Decodes a value of [`ClusterVersion::METADATA_KEY`].
 fn decode_cluster_version(value: &[u8]) -> Result<ClusterVersion, String> {
-    let bytes =
-        (value.try_into()).map_err(|_| format!("cluster version {value:?} is malformed"))?;
+    let bytes = value
+        .try_into()
+        .map_err(|_| format!("cluster version {value:?} is malformed"))?;
     ClusterVersion::from_number(u32::from_le_bytes(bytes)).map_err(|error| error.to_string())
 }
 
@@ -56,6 +57,13 @@ impl Store {
     /// shard has no metadata, and so always returns [`ClusterVersion::V1`].
     pub fn get_cluster_version(&self) -> ClusterVersion {
         self.pin_latest().get_cluster_version()
+    }
+
+    /// Returns when the log recorded [`ClusterVersion::CURRENT`], if it has. It takes a short lock.
+    pub fn get_current_version_timestamp(&self) -> Option<tidegate_core::Timestamp> {
+        let snapshot = self.pin_latest();
+        let entry = snapshot.get_metadata(ClusterVersion::METADATA_KEY)?;
+        (snapshot.get_cluster_version() == ClusterVersion::CURRENT).then_some(entry.timestamp)
     }
 }
 

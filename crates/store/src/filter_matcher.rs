@@ -9,6 +9,11 @@ use memchr::memmem::Finder;
 use tidegate_core::command::cost::estimate_copy_cost;
 use tidegate_filter::{Condition, Expression, Filter, Scalar};
 
+use crate::StoredAttributes;
+
+/// The cost of reading long attributes from a disk, together with those of other rows.
+const RECORD_READ_COST: Duration = Duration::from_micros(5);
+
 /// More substring searches than this cost as much as parsing the row.
 const MAX_LITERAL_COUNT: usize = 4;
 
@@ -42,7 +47,16 @@ impl FilterMatcher {
 
     /// Returns the same as [`Filter::matches`], and subtracts the cost from `budget`.
     #[inline]
-    pub fn matches(&self, attributes: &str, budget: &mut Duration) -> bool {
+    pub fn matches(&self, attributes: StoredAttributes<'_>, budget: &mut Duration) -> bool {
+        if !attributes.is_read_by(&self.filter) {
+            return self.matches_text(attributes.get_elided(), budget);
+        }
+        *budget = budget.saturating_sub(RECORD_READ_COST);
+        self.matches_text(&attributes.read(), budget)
+    }
+
+    #[inline]
+    fn matches_text(&self, attributes: &str, budget: &mut Duration) -> bool {
         let bytes = attributes.as_bytes();
         let is_candidate = self.literals.as_ref().is_none_or(|literals| {
             literals.iter().any(|literal| literal.find(bytes).is_some())
@@ -60,7 +74,9 @@ impl FilterMatcher {
 fn find_required_literals(expression: &Expression) -> Option<Vec<&str>> {
     let literals = match expression {
         // The longer the shortest literal, the fewer rows contain one by chance.
-        Expression::And(operands) => (operands.iter().filter_map(find_required_literals))
+        Expression::And(operands) => operands
+            .iter()
+            .filter_map(find_required_literals)
             .max_by_key(|literals| literals.iter().map(|literal| literal.len()).min())?,
         Expression::Or(operands) => operands
             .iter()
@@ -70,7 +86,8 @@ fn find_required_literals(expression: &Expression) -> Option<Vec<&str>> {
         Expression::Attribute {
             condition: Condition::In(values),
             ..
-        } => (values.iter())
+        } => values
+            .iter()
             .map(|value| match value {
                 Scalar::String(text) => Some(&**text),
                 _ => None,
@@ -116,7 +133,7 @@ mod tests {
             assert_eq!(matcher.literals.is_some(), has_literals, "{json}");
             assert!(rows.iter().any(|row| filter.matches(row)), "{json}");
             for row in &rows {
-                let is_match = matcher.matches(row, &mut Duration::default());
+                let is_match = matcher.matches_text(row, &mut Duration::default());
                 assert_eq!(is_match, filter.matches(row), "{json} on {row}");
             }
         }

@@ -20,21 +20,30 @@ mod changes;
 mod checkpoint;
 mod checksum;
 mod cluster_version;
+mod damage;
 mod deduplication;
+pub mod difference;
+pub mod disk;
 mod error;
 pub mod file;
 mod filter_matcher;
+mod legacy;
 mod metadata;
 mod parallel;
 #[cfg(test)]
 mod pin_model;
 mod pins;
+mod requests;
 mod resolved;
+mod restart;
 mod schedule;
+mod scrubber;
+mod slot;
 mod snapshot;
 mod state;
 mod store;
 mod table;
+mod vectors;
 mod write;
 mod writer;
 
@@ -46,14 +55,20 @@ pub use catalog::Collection;
 pub use changes::{
     CatalogChange, CatalogEvent, ChangeBatch, ChangeListener, Subscription, TableChanges,
 };
-pub use checkpoint::{Checkpoint, CheckpointFile};
+pub use checkpoint::{Checkpoint, CheckpointFile, LoadProgress};
 pub use checksum::{Checksum, ChecksumHistory, ChecksumSample};
 pub use cluster_version::exit_on_uninterpretable_entry;
-pub use deduplication::{DEDUPLICATION_WINDOW, is_request_id_in_window};
+pub use damage::{VersionContent, VersionSource};
+pub use deduplication::{DEDUPLICATION_WINDOW, StoredOutcome, is_request_id_in_window};
 pub use error::StoreError;
 pub use metadata::Metadata;
+pub use requests::RequestState;
 pub use resolved::{Effect, ResolvedChange};
+pub use restart::{request_restart, subscribe_to_restart_requests};
+pub use slot::Slot;
 pub use snapshot::{Snapshot, TableView};
 pub use store::{Store, StoreOptions};
-pub use table::{Lifetime, Row, StoredVector, has_external_vectors};
+pub use table::{
+    Lifetime, Row, SPECULATIVE_BATCH_LENGTH, StoredAttributes, StoredVector, has_external_vectors,
+};
 pub use writer::StoreWriter;

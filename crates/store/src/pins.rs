@@ -66,7 +66,8 @@ struct RegistryState {
 
 impl RegistryState {
     fn list_listeners(&self) -> Listeners {
-        (self.subscriptions.iter())
+        self.subscriptions
+            .iter()
             .map(|record| Arc::clone(&record.listener))
             .collect()
     }
@@ -111,6 +112,8 @@ impl RegistryState {
 /// The state that the writer shares with readers. Its lock is held only for bookkeeping.
 pub(crate) struct PinRegistry {
     applied: AtomicU64,
+    /// See [`crate::Subscription::get_complete_timestamp`].
+    complete_timestamp: AtomicU64,
     state: Mutex<RegistryState>,
 }
 
@@ -118,6 +121,7 @@ impl PinRegistry {
     pub fn new(applied: Timestamp, catalog: Catalog) -> Arc<Self> {
         Arc::new(Self {
             applied: AtomicU64::new(applied.0),
+            complete_timestamp: AtomicU64::new(0),
             state: Mutex::new(RegistryState {
                 applied,
                 next_id: 0,
@@ -130,6 +134,15 @@ impl PinRegistry {
 
     pub fn get_applied_timestamp(&self) -> Timestamp {
         Timestamp(self.applied.load(Ordering::Acquire))
+    }
+
+    pub fn get_complete_timestamp(&self) -> Timestamp {
+        Timestamp(self.complete_timestamp.load(Ordering::Acquire))
+    }
+
+    pub fn set_complete_timestamp(&self, timestamp: Timestamp) {
+        self.complete_timestamp
+            .store(timestamp.0, Ordering::Release);
     }
 
     /// Makes `applied` and the new `catalogs` visible, and returns the listeners to notify. A
@@ -211,8 +224,9 @@ impl PinRegistry {
 
     pub fn pin_at(self: &Arc<Self>, subscription: PinId, timestamp: Timestamp) -> Option<Pin> {
         let mut state = self.state.lock();
-        let is_available =
-            (state.find_subscription(subscription)?.floor..=state.applied).contains(&timestamp);
+        let is_available = (state.find_subscription(subscription)?.floor..=state.applied)
+            .contains(&timestamp)
+            && timestamp >= self.get_complete_timestamp();
         is_available.then(|| state.add_pin(self, [timestamp; 2], Some(subscription)))
     }
 
@@ -290,6 +304,10 @@ impl Pin {
         self.registry.state.lock().pins[self.key] = self.record;
     }
 
+    pub fn get_registry(&self) -> &Arc<PinRegistry> {
+        &self.registry
+    }
+
     /// Returns the end of the range.
     #[inline]
     pub fn get_timestamp(&self) -> Timestamp {
@@ -299,6 +317,11 @@ impl Pin {
     #[inline]
     pub fn covers(&self, lifetime: Lifetime) -> bool {
         self.record.covers(lifetime)
+    }
+
+    #[inline]
+    pub fn is_complete(&self) -> bool {
+        self.get_timestamp() >= self.registry.get_complete_timestamp()
     }
 
     /// Returns the catalog at the end of the range.
@@ -348,11 +371,29 @@ pub(crate) struct Protection {
 
 impl Protection {
     pub fn find_holder(&self, lifetime: Lifetime) -> Option<Holder> {
+        self.find_holder_among(self.pins.iter(), lifetime)
+    }
+
+    /// Like [`find_holder`](Self::find_holder), without the pins that cannot read `collection`.
+    pub fn find_holder_in(&self, collection: CollectionId, lifetime: Lifetime) -> Option<Holder> {
+        self.find_holder_among(self.iter_pins_of(collection), lifetime)
+    }
+
+    fn iter_pins_of(&self, collection: CollectionId) -> impl Iterator<Item = &PinRecord> {
+        self.pins
+            .iter()
+            .filter(move |pin| pin.collection.is_none_or(|id| id == collection))
+    }
+
+    fn find_holder_among<'a>(
+        &self,
+        mut pins: impl Iterator<Item = &'a PinRecord>,
+        lifetime: Lifetime,
+    ) -> Option<Holder> {
         if !self.is_released(lifetime.expiry_timestamp) {
             return Some(Holder::OpenRange);
         }
-        let pin = self.pins.iter().find(|pin| pin.covers(lifetime))?;
-        Some(Holder::Pin(pin.id))
+        Some(Holder::Pin(pins.find(|pin| pin.covers(lifetime))?.id))
     }
 
     /// Returns whether only pins can hold a version that expired at `timestamp`.
@@ -363,10 +404,14 @@ impl Protection {
     /// Returns a timestamp such that no reader can reach a version in `collection` that expired at
     /// or before it.
     pub fn get_oldest_timestamp(&self, collection: CollectionId) -> Timestamp {
-        (self.pins.iter())
-            .filter(|pin| pin.collection.is_none_or(|id| id == collection))
+        self.iter_pins_of(collection)
             .map(|pin| pin.first)
             .fold(self.open_range_start, Ord::min)
+    }
+
+    /// Returns an id above those of all pins that existed when this copy was made.
+    pub fn get_next_pin_id(&self) -> PinId {
+        self.next_pin_id
     }
 
     pub fn contains_pin(&self, id: PinId) -> bool {

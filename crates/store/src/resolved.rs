@@ -26,8 +26,8 @@ pub enum Effect<'a> {
     Upsert(Upsert<'a>),
     /// Deletes the row with this id, if it exists.
     Delete(&'a str),
-    /// Creates the collection. If it exists, sets its name and its index kind, and rebuilds the
-    /// index unless the name is the one difference.
+    /// Creates the collection. If it exists, replaces its definition. That rebuilds the vector index
+    /// if the index kind differs, or if nothing does.
     Define(Box<Collection>),
     /// Removes the collection and its rows.
     Drop,

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tidegate_core::{CollectionId, RowKey, Timestamp};
-use tidegate_kernels::prefetch_address;
+use tidegate_filter::Filter;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::catalog::CatalogEntry;
 use crate::pins::Pin;
 use crate::table::{PREFETCH_GROUP_SIZE, Slots, Table, Tag};
-use crate::{Collection, Lifetime, Metadata, Row};
+use crate::{Collection, Lifetime, Metadata, Row, Slot};
 
 /// The collections and rows that were live at one timestamp.
 ///
@@ -25,12 +25,23 @@ impl Snapshot {
         self.0.get_timestamp()
     }
 
+    /// Returns false if a state transfer has skipped this timestamp. No answer may then depend on the rows.
+    #[inline]
+    pub fn is_complete(&self) -> bool {
+        self.0.is_complete()
+    }
+
     /// Hides the metadata and all collections but `id`, so that the snapshot delays no purge of others.
     pub fn restrict_to_collection(&mut self, id: CollectionId) {
         self.0.restrict_to_collection(id);
     }
 
-    /// Returns the collection that had `name` at this timestamp.
+    /// Returns the name of the collection that had the alias `name` at this timestamp, or else `name`.
+    pub fn resolve_alias<'a>(&'a self, name: &'a str) -> &'a str {
+        self.0.get_catalog().resolve_alias(name)
+    }
+
+    /// Returns the collection that had `name` at this timestamp, as its name or as an alias.
     pub fn find_table(&self, name: &str) -> Option<TableView<'_>> {
         self.0
             .get_catalog()
@@ -72,7 +83,10 @@ impl Snapshot {
     /// Returns those timestamps for a file or a message, which have none below cluster version 3.
     pub fn list_rebuild_timestamps(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
         let is_supported = self.get_cluster_version() >= tidegate_core::ClusterVersion::V3;
-        (self.0.get_catalog().rebuild_timestamps.iter())
+        self.0
+            .get_catalog()
+            .rebuild_timestamps
+            .iter()
             .filter(move |_| is_supported)
             .map(|(&id, &timestamp)| (id, timestamp))
     }
@@ -105,13 +119,13 @@ impl Snapshot {
 ///
 /// A slot is *visible* if its version was live at the snapshot's timestamp. It is *readable* if it is
 /// visible, or if the snapshot comes from [`pin_retained`](crate::Subscription::pin_retained) and
-/// the version was not released. Every method accepts any slot number.
+/// the version was not released. Every method accepts any slot.
 #[derive(Clone, Copy)]
 pub struct TableView<'a> {
-    pin: &'a Pin,
+    pub(crate) pin: &'a Pin,
     collection: &'a Arc<Collection>,
-    table: &'a Table,
-    slots: &'a Slots,
+    pub(crate) table: &'a Table,
+    pub(crate) slots: &'a Slots,
 }
 
 impl<'a> TableView<'a> {
@@ -146,32 +160,29 @@ impl<'a> TableView<'a> {
 
     /// Returns whether the version in `slot` was live at the snapshot's timestamp.
     #[inline]
-    pub fn is_visible(self, slot: u32) -> bool {
-        self.slots.get_lifetime(slot).contains(self.get_timestamp())
+    pub fn is_visible(self, slot: Slot) -> bool {
+        self.slots
+            .get_lifetime(slot.0)
+            .contains(self.get_timestamp())
     }
 
     /// Returns the lifetime of a readable slot. The expiry can be after the snapshot's timestamp.
     #[inline]
-    pub fn get_lifetime(self, slot: u32) -> Option<Lifetime> {
-        Some(self.slots.get_lifetime(slot)).filter(|&lifetime| self.pin.covers(lifetime))
-    }
-
-    /// Returns the vector of a readable slot, as it was written.
-    #[inline]
-    pub fn get_vector(self, slot: u32) -> Option<&'a [f32]> {
-        self.slots.get_vector(slot, self.pin)
+    pub fn get_lifetime(self, slot: Slot) -> Option<Lifetime> {
+        Some(self.slots.get_lifetime(slot.0)).filter(|&lifetime| self.pin.covers(lifetime))
     }
 
     /// Returns the row in a readable slot.
     #[inline]
-    pub fn get_row(self, slot: u32) -> Option<Row<'a>> {
-        self.slots.get_row(slot, self.pin)
+    pub fn get_row(self, slot: Slot) -> Option<Row<'a>> {
+        self.slots.get_row(slot.0, self.pin)
     }
 
     /// Returns the visible slot of the row `id`.
-    pub fn find_by_id(self, id: &str) -> Option<u32> {
+    pub fn find_by_id(self, id: &str) -> Option<Slot> {
         self.table
             .find_visible(Tag::from_id(id), Some(id), self.pin, |_, other| other == id)
+            .map(Slot)
     }
 
     /// Returns the visible rows among `ids`, in their order, prefetching the later ones.
@@ -180,67 +191,128 @@ impl<'a> TableView<'a> {
             let keys: smallvec::SmallVec<[RowKey; PREFETCH_GROUP_SIZE]> =
                 ids.iter().map(|id| RowKey::from_id(id.as_ref())).collect();
             self.table.prefetch_rows(&keys);
-            (ids.iter()).filter_map(move |id| self.get_row(self.find_by_id(id.as_ref())?))
+            ids.iter()
+                .filter_map(move |id| self.get_row(self.find_by_id(id.as_ref())?))
+                .inspect(|row| row.attributes.prefetch())
+                .collect::<smallvec::SmallVec<[_; 4]>>()
         })
     }
 
     /// Returns the visible slot of a row whose id has `key`.
-    pub fn find_by_key(self, key: RowKey) -> Option<u32> {
+    pub fn find_by_key(self, key: RowKey) -> Option<Slot> {
         self.table
             .find_visible(Tag::from_key(key), None, self.pin, |_, id| {
                 RowKey::from_id(id) == key
             })
+            .map(Slot)
     }
 
     /// Passes the visible slot of every row whose id has `key` to `visit`, at least once.
-    pub fn visit_by_key(self, key: RowKey, mut visit: impl FnMut(u32)) {
+    pub fn visit_by_key(self, key: RowKey, mut visit: impl FnMut(Slot)) {
         self.table
             .find_visible(Tag::from_key(key), None, self.pin, |slot, id| {
                 if RowKey::from_id(id) == key {
-                    visit(slot);
+                    visit(Slot(slot));
                 }
                 false
             });
     }
 
+    /// Returns the visible slot of every row whose id has one of `keys`, at least once. It may add
+    /// invisible slots, and rarely those of other rows. That saves reading the timestamps and the ids.
+    pub fn list_key_candidates(
+        self,
+        keys: &[RowKey],
+    ) -> smallvec::SmallVec<[Slot; PREFETCH_GROUP_SIZE]> {
+        self.table
+            .list_candidates(keys, self.pin)
+            .into_iter()
+            .map(Slot)
+            .collect()
+    }
+
+    /// Returns all slots in ascending order, readable or not.
+    #[inline]
+    pub fn iter_slots(self) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.get_slot_count()).map(Slot)
+    }
+
     /// Returns the visible slots in ascending order.
-    pub fn scan_slots(self) -> impl Iterator<Item = u32> + 'a {
-        (0..self.get_slot_count()).filter(move |&slot| self.is_visible(slot))
+    pub fn scan_slots(self) -> impl Iterator<Item = Slot> + 'a {
+        self.iter_slots().filter(move |&slot| self.is_visible(slot))
     }
 
     /// Returns the visible rows whose keys are at least `first_key`, in key order, which is the same
     /// on all replicas. The cost is proportional to the rows consumed. Distinct ids can share a key.
-    pub fn scan_by_key(self, first_key: RowKey) -> impl Iterator<Item = (RowKey, u32)> + 'a {
+    pub fn scan_by_key(self, first_key: RowKey) -> impl Iterator<Item = (RowKey, Slot)> + 'a {
         let mut next_key = Some(first_key);
         let list_next_range = move || {
             let rows;
             (rows, next_key) = self.table.list_range(next_key?, self.pin);
             Some(rows)
         };
-        std::iter::from_fn(list_next_range).flatten()
+        std::iter::from_fn(list_next_range)
+            .flatten()
+            .map(|(key, slot)| (key, Slot(slot)))
     }
 
-    /// Like [`read_rows`](Self::read_rows), for a caller that reads the vectors too.
+    /// Like [`read_rows`](Self::read_rows), for a caller that reads the vectors and long attributes too.
     pub fn read_rows_with_vectors(
         self,
-        slots: impl Iterator<Item = u32> + 'a,
-    ) -> impl Iterator<Item = (u32, Row<'a>)> + 'a {
-        self.read_rows(slots.inspect(move |&slot| self.prefetch_vector(slot)))
+        slots: impl Iterator<Item = Slot> + 'a,
+    ) -> impl Iterator<Item = (Slot, Row<'a>)> + 'a {
+        self.read_rows_with_attributes(slots.inspect(move |&slot| self.prefetch_vector(slot)))
     }
 
     /// Returns each readable slot of `slots` with its row, prefetching ids and attributes.
     pub fn read_rows(
         self,
-        mut slots: impl Iterator<Item = u32> + 'a,
-    ) -> impl Iterator<Item = (u32, Row<'a>)> + 'a {
+        slots: impl Iterator<Item = Slot> + 'a,
+    ) -> impl Iterator<Item = (Slot, Row<'a>)> + 'a {
+        self.read_rows_ahead(slots, |_| {})
+    }
+
+    /// Like [`read_rows`](Self::read_rows), for a caller that reads the long attributes too.
+    pub fn read_rows_with_attributes(
+        self,
+        slots: impl Iterator<Item = Slot> + 'a,
+    ) -> impl Iterator<Item = (Slot, Row<'a>)> + 'a {
+        self.read_rows_ahead(slots, move |slot| {
+            self.get_row(slot).inspect(|row| row.attributes.prefetch());
+        })
+    }
+
+    /// Like [`read_rows`](Self::read_rows), but returns only the rows that pass `filter`.
+    pub fn read_matching_rows(
+        self,
+        slots: impl Iterator<Item = Slot>,
+        filter: Option<&Filter>,
+    ) -> impl Iterator<Item = (Slot, Row<'a>)> {
+        let rows = self.read_rows_ahead(slots, move |slot| {
+            if let Some(filter) = filter
+                && let Some(row) = self.get_row(slot)
+                && row.attributes.is_read_by(filter)
+            {
+                row.attributes.prefetch();
+            }
+        });
+        rows.filter(move |(_, row)| filter.is_none_or(|filter| row.attributes.matches(filter)))
+    }
+
+    fn read_rows_ahead(
+        self,
+        mut slots: impl Iterator<Item = Slot>,
+        prefetch_fields: impl Fn(Slot),
+    ) -> impl Iterator<Item = (Slot, Row<'a>)> {
         const GROUP_SIZE: usize = 16;
         let read_group = move || {
-            let group: smallvec::SmallVec<[u32; GROUP_SIZE]> = slots
+            let group: smallvec::SmallVec<[Slot; GROUP_SIZE]> = slots
                 .by_ref()
                 .take(GROUP_SIZE)
                 .inspect(|&slot| self.prefetch_version(slot))
                 .collect();
             group.iter().for_each(|&slot| self.prefetch_row(slot));
+            group.iter().for_each(|&slot| prefetch_fields(slot));
             (!group.is_empty()).then_some(group)
         };
         std::iter::from_fn(read_group)
@@ -250,44 +322,26 @@ impl<'a> TableView<'a> {
 
     /// Starts loading the timestamps of `slot`, which every other access reads first.
     #[inline]
-    pub fn prefetch_version(self, slot: u32) {
-        self.slots.prefetch_version(slot);
+    pub fn prefetch_version(self, slot: Slot) {
+        self.slots.prefetch_version(slot.0);
     }
 
     /// Starts loading the timestamps and the vector of `slot`.
     #[inline]
-    pub fn prefetch_vector(self, slot: u32) {
-        self.slots.prefetch_version(slot);
-        self.slots.prefetch_vector_start(slot);
-    }
-
-    /// Starts loading the timestamps of `slots`, and one line of each page of their vectors.
-    #[inline]
-    pub fn prefetch_vector_pages(self, slots: &[u32]) {
-        self.slots.prefetch_vector_pages(slots);
-    }
-
-    /// Starts loading the timestamps and all lines of the vector of `slot`, but not from a file.
-    #[inline]
-    pub fn prefetch_vector_lines(self, slot: u32) {
-        self.slots.prefetch_version(slot);
-        self.slots.prefetch_vector(slot, false, prefetch_address);
+    pub fn prefetch_vector(self, slot: Slot) {
+        self.slots.prefetch_version(slot.0);
+        self.slots.prefetch_vector_start(slot.0);
     }
 
     /// Starts loading the id and attributes of `slot`. It waits for the slot's timestamps.
     #[inline]
-    pub fn prefetch_row(self, slot: u32) {
-        self.slots.prefetch_text(slot);
+    pub fn prefetch_row(self, slot: Slot) {
+        self.slots.prefetch_text(slot.0);
     }
 
     /// Loads all that [`find_by_key`](Self::find_by_key) reads for a few dozen `keys`.
     pub fn prefetch_ids(self, keys: &[RowKey]) {
         self.table.prefetch_ids(keys);
-    }
-
-    /// Does the same, and starts loading the vectors of those rows.
-    pub fn prefetch_rows(self, keys: &[RowKey]) {
-        self.table.prefetch_rows(keys);
     }
 
     /// Starts loading the hash bucket that [`find_by_key`](Self::find_by_key) reads first.
@@ -300,17 +354,14 @@ impl<'a> TableView<'a> {
         let definition =
             postcard::to_stdvec(&**self.collection).expect("a collection is serializable");
         let definition_hash = xxh3_128(&definition);
-        let hash_row = |(_, row): (u32, Row<'_>)| {
+        let hash_row = |(_, row): (Slot, Row<'_>)| {
+            let vector = row.vector.read_bytes();
             let seed = definition_hash as u64 ^ row.commit_timestamp.0;
-            [
-                row.id.as_bytes(),
-                row.attributes.as_bytes(),
-                bytemuck::cast_slice(row.vector.read()),
-            ]
-            .into_iter()
-            .fold(u128::from(seed), |hash, field| {
-                xxh3_128_with_seed(field, hash as u64)
-            })
+            [row.id.as_bytes(), row.attributes.read().as_bytes(), &vector]
+                .into_iter()
+                .fold(u128::from(seed), |hash, field| {
+                    xxh3_128_with_seed(field, hash as u64)
+                })
         };
         self.read_rows_with_vectors(self.scan_slots())
             .map(hash_row)

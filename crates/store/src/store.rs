@@ -5,10 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
 use tidegate_core::Timestamp;
 use tokio::sync::watch;
 
 use crate::checkpoint::{Checkpointer, StorageHandle};
+use crate::damage::{RepairHandle, register_store};
+use crate::deduplication::DeduplicationWindow;
+use crate::error::retry_unreadable_blocks;
 use crate::pins::PinRegistry;
 use crate::state::State;
 use crate::{ChangeListener, Checkpoint, Snapshot, StoreError, StoreWriter, Subscription};
@@ -17,7 +21,7 @@ use crate::{ChangeListener, Checkpoint, Snapshot, StoreError, StoreWriter, Subsc
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
     /// The mean number of command bytes after which a checkpoint is due. It is raised to 32 bytes
-    /// for each slot, which keeps the cost of checkpoints proportional to the write volume.
+    /// for each slot, up to 128 MiB.
     pub checkpoint_interval_bytes: u64,
 }
 
@@ -35,43 +39,45 @@ pub struct Store {
     pub(crate) registry: Arc<PinRegistry>,
     pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
     pub(crate) storage: StorageHandle,
+    pub(crate) repair: RepairHandle,
     pub(crate) metadata_sender: watch::Sender<()>,
     pub(crate) total_written_bytes: AtomicU64,
     /// The last timestamp that `total_written_bytes` omits.
     pub(crate) counting_start: AtomicU64,
-    /// See [`StoreWriter::record_log_purge`]. In Unix milliseconds.
-    pub(crate) max_purged_id_time: AtomicU64,
+    pub(crate) requests: Arc<Mutex<DeduplicationWindow>>,
 }
 
 impl Store {
     /// Loads the checkpoint in `directory` on all cores, or creates an empty store there.
     ///
-    /// The store must be the only user of `directory`. A failed call modifies no file.
+    /// The store must be the only user of `directory`, so no snapshot of an earlier store there may be
+    /// read again. A failed call modifies no file.
     pub fn open(
         directory: &Path,
         options: StoreOptions,
     ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
-        Self::open_verified(directory, options, |_, _| Ok(()))
+        Self::open_verified(directory, options, &Default::default(), |_, _| Ok(()))
     }
 
     /// Like [`open`](Self::open), but finishes an interrupted installation only if `verify_rows`
-    /// accepts it, as in [`StoreWriter::install_verified_checkpoint`].
+    /// accepts it, as in [`StoreWriter::install_verified_checkpoint`], and updates `progress`.
     pub fn open_verified(
         directory: &Path,
         options: StoreOptions,
-        verify_rows: impl FnOnce(&[u8], crate::Checksum) -> std::io::Result<()>,
+        progress: &crate::LoadProgress,
+        verify_rows: impl Fn(&[u8], crate::Checksum) -> std::io::Result<()>,
     ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
         let checkpoint = Arc::default();
-        let (checkpointer, state) =
-            Checkpointer::open(directory, options, Arc::clone(&checkpoint), verify_rows)?;
+        let (checkpointer, state) = retry_unreadable_blocks(|| {
+            Checkpointer::open(
+                directory,
+                options,
+                Arc::clone(&checkpoint),
+                progress,
+                &verify_rows,
+            )
+        })?;
         Ok(Self::assemble(state, checkpoint, Some(checkpointer)))
-    }
-
-    /// Returns false if `request_id` is newer than every id at the last
-    /// [`StoreWriter::record_log_purge`]. It takes no lock.
-    pub fn may_precede_log_purge(&self, request_id: [u8; 16]) -> bool {
-        let id_time = (u128::from_be_bytes(request_id) >> 80) as u64;
-        id_time <= self.max_purged_id_time.load(Ordering::Acquire)
     }
 
     /// Creates an empty store that has no files and cannot write or install checkpoints.
@@ -86,16 +92,22 @@ impl Store {
     ) -> (Arc<Self>, StoreWriter) {
         let registry = PinRegistry::new(state.timestamp, state.catalog.clone());
         let store = Arc::new(Self {
-            directory: (checkpointer.as_ref()).map(|checkpointer| checkpointer.path.clone()),
+            directory: checkpointer
+                .as_ref()
+                .map(|checkpointer| checkpointer.path.clone()),
             registry,
             checkpoint,
-            storage: (checkpointer.as_ref().map(Checkpointer::get_storage_handle))
+            storage: checkpointer
+                .as_ref()
+                .map(Checkpointer::get_storage_handle)
                 .unwrap_or_default(),
+            repair: RepairHandle::new(),
             metadata_sender: watch::Sender::new(()),
-            max_purged_id_time: AtomicU64::new(0),
+            requests: Arc::clone(&state.requests),
             total_written_bytes: AtomicU64::new(0),
             counting_start: AtomicU64::new(0),
         });
+        register_store(&store);
         (
             Arc::clone(&store),
             StoreWriter::new(store, state, checkpointer),
@@ -112,6 +124,12 @@ impl Store {
         self.registry.get_applied_timestamp()
     }
 
+    /// Returns false while a [difference](crate::difference) is partly applied.
+    #[inline]
+    pub fn is_complete(&self) -> bool {
+        self.registry.get_complete_timestamp() != Timestamp::MAX
+    }
+
     /// Returns the size of all row versions that were committed since the store was opened, plus a
     /// fixed size for the creation of each collection and for its first row.
     pub fn get_total_written_bytes(&self) -> u64 {
@@ -124,7 +142,7 @@ impl Store {
         self.counting_start.store(timestamp.0, Ordering::Relaxed);
     }
 
-    /// Returns a snapshot at the applied timestamp.
+    /// Returns a snapshot at the applied timestamp, which can be [incomplete](Snapshot::is_complete).
     pub fn pin_latest(&self) -> Snapshot {
         Snapshot(self.registry.pin_latest())
     }

@@ -5,7 +5,9 @@
 //! here, because the tables and indexes rely on them.
 
 mod cost;
+mod prefetch;
 mod preparation;
+mod scope;
 mod update;
 
 use std::collections::HashSet;
@@ -13,10 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidegate_core::command::{Condition, ConditionalWrite, RowChanges, Upsert, Write};
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_COMPONENT_MAGNITUDE};
-use tidegate_core::validation::{
-    quote, validate_id, validate_range, validate_vector, validate_vector_for_collection,
-};
+use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
+use tidegate_core::validation::{quote, validate_id, validate_range, validate_row_vector};
 use tidegate_core::{ClusterVersion, CollectionSettings, Error, ErrorCode, Result, Timestamp};
 use tidegate_filter::Filter;
 
@@ -37,16 +37,18 @@ pub(crate) struct WriteFilters {
     version: ClusterVersion,
     delete_filter: Option<FilterMatcher>,
     delete_if: Option<FilterMatcher>,
+    scope: Option<FilterMatcher>,
 }
 
 impl WriteFilters {
     /// The accepting node has parsed the filters, so a failure means that it runs a later release.
-    fn parse(changes: &RowChanges<'_>) -> Result<Self> {
+    fn parse(changes: &RowChanges<'_>, version: ClusterVersion) -> Result<Self> {
         Self::parse_at_version(
             changes.base.delete_filter,
             changes.delete_if,
-            // It accepts every filter of version 2, with the same meaning.
-            ClusterVersion::V3,
+            changes.scope,
+            // Version 3 accepts every filter of version 2, with the same meaning.
+            version.max(ClusterVersion::V3),
         )
         .inspect_err(|error| exit_on_uninterpretable_entry(&error.message))
     }
@@ -54,6 +56,7 @@ impl WriteFilters {
     fn parse_at_version(
         delete_filter: Option<&str>,
         delete_if: Option<&str>,
+        scope: Option<&str>,
         version: ClusterVersion,
     ) -> Result<Self> {
         let create_matcher = |json| Filter::parse_at_version(json, version).map(FilterMatcher::new);
@@ -61,6 +64,7 @@ impl WriteFilters {
             version,
             delete_filter: delete_filter.map(create_matcher).transpose()?,
             delete_if: delete_if.map(create_matcher).transpose()?,
+            scope: scope.map(create_matcher).transpose()?,
         })
     }
 
@@ -91,8 +95,10 @@ pub(crate) struct WritePlan<'a> {
 /// What applying a write did.
 pub(crate) struct WriteEffects {
     pub deleted_count: u32,
-    /// The work beyond that which the command's size suggests, as a number of bytes.
+    /// The size of the row versions that updates derived from stored rows.
     pub derived_bytes: usize,
+    /// The size of upserts that take as long to replay as the filter scans.
+    pub scan_cost_bytes: usize,
 }
 
 impl<'a> WritePlan<'a> {
@@ -124,7 +130,7 @@ impl<'a> WritePlan<'a> {
         write: &'a ConditionalWrite<'_>,
     ) -> Result<Self> {
         let filters =
-            WriteFilters::parse_at_version(write.delete_filter, None, ClusterVersion::V1)?;
+            WriteFilters::parse_at_version(write.delete_filter, None, None, ClusterVersion::V1)?;
         Self::prepare_with_filters(
             table,
             write,
@@ -134,14 +140,16 @@ impl<'a> WritePlan<'a> {
         )
     }
 
+    /// The filters get the meaning of `version`, which the log has recorded before the command.
     pub fn prepare_changes(
         table: &TableWriter,
         changes: &'a RowChanges<'_>,
+        version: ClusterVersion,
         preparation: &Preparation,
     ) -> Result<Self> {
         let filters = match &preparation.filters {
             Some(filters) => Arc::clone(filters),
-            None => Arc::new(WriteFilters::parse(changes)?),
+            None => Arc::new(WriteFilters::parse(changes, version)?),
         };
         Self::prepare_with_filters(
             table,
@@ -167,9 +175,16 @@ impl<'a> WritePlan<'a> {
                     .chain(conditional_deletes.iter().copied()),
             )?;
         }
+        if let Some(scope) = &filters.scope {
+            let ids = scope::iterate_changed_ids(write, conditional_deletes);
+            scope::check_changed_rows(table, ids, scope, preparation)?;
+        }
         for (index, condition) in write.conditions.iter().enumerate() {
             prefetch_group(table, &write.conditions, index, |condition| condition.id);
-            check_condition(index, condition, table)?;
+            // The caller checks the others.
+            if condition.collection.is_none() {
+                check_condition(index, condition, table, filters.scope.as_ref())?;
+            }
         }
         for (index, update) in write.updates.iter().enumerate() {
             prefetch_group(table, &write.updates, index, |update| update.id);
@@ -187,9 +202,10 @@ impl<'a> WritePlan<'a> {
             prefetch_group(table, conditional_deletes, index, |id| id);
             let row = table.find_live_row(id);
             let test_row = || {
-                (row.zip(filters.delete_if.as_ref())).is_some_and(|(row, matcher)| {
-                    matcher.matches(row.attributes, &mut Duration::default())
-                })
+                row.zip(filters.delete_if.as_ref())
+                    .is_some_and(|(row, matcher)| {
+                        matcher.matches(row.attributes, &mut Duration::default())
+                    })
             };
             if find_current(&preparation.deletes, index, row)
                 .copied()
@@ -202,6 +218,10 @@ impl<'a> WritePlan<'a> {
         Ok(plan)
     }
 
+    pub fn get_scope(&self) -> Option<&FilterMatcher> {
+        self.filters.as_ref()?.scope.as_ref()
+    }
+
     #[inline]
     pub fn apply(
         self,
@@ -210,7 +230,7 @@ impl<'a> WritePlan<'a> {
         timestamp: Timestamp,
         registry: &PinRegistry,
     ) -> WriteEffects {
-        let (mut derived_bytes, row_count) = (0, table.get_row_count());
+        let (mut derived_bytes, mut scan_cost_bytes, row_count) = (0, 0, table.get_row_count());
         // At cluster version 1, the filter can delete the row whose vector an update keeps.
         let mut updated_slots = Vec::with_capacity(self.updated_rows.len());
         for (index, row) in self.updated_rows.iter().enumerate() {
@@ -238,10 +258,12 @@ impl<'a> WritePlan<'a> {
                 .unwrap_or_else(|| FilterScan::start(table, matcher, registry));
             scan.delete_matches(table, matcher, timestamp);
             // A replay can precede the indexes, and then scans every slot.
-            derived_bytes +=
+            scan_cost_bytes =
                 table.get_shared().slots.get_slot_count() as usize * FILTER_SCAN_BYTES_PER_SLOT;
         }
-        for ids in (self.deletes.chunks(PREFETCH_GROUP_SIZE))
+        for ids in self
+            .deletes
+            .chunks(PREFETCH_GROUP_SIZE)
             .chain(self.matched_deletes.chunks(PREFETCH_GROUP_SIZE))
         {
             if ids.len() > 1 {
@@ -269,6 +291,7 @@ impl<'a> WritePlan<'a> {
         WriteEffects {
             deleted_count,
             derived_bytes,
+            scan_cost_bytes,
         }
     }
 }
@@ -310,21 +333,7 @@ pub(crate) fn validate_upsert(
         0,
         MAX_ATTRIBUTES_BYTES,
     )?;
-    let field = format_args!("upserts[{index}].vector");
-    if !upsert.vector.len().is_multiple_of(size_of::<f32>()) {
-        let size_bytes = upsert.vector.len();
-        return Err(Error::invalid_argument(format!(
-            "{field} size must be a multiple of 4 bytes, got {size_bytes}"
-        )));
-    }
-    validate_vector_for_collection(field, upsert.iter_components(), settings)?;
-    // A fold without an early exit is vectorized.
-    let is_in_range =
-        |all: bool, component: f32| all & (component.abs() <= MAX_COMPONENT_MAGNITUDE);
-    if upsert.iter_components().fold(true, is_in_range) {
-        return Ok(());
-    }
-    validate_vector(field, &upsert.iter_components().collect::<Vec<_>>())
+    validate_row_vector(format_args!("upserts[{index}].vector"), upsert, settings)
 }
 
 #[inline]
@@ -346,10 +355,15 @@ fn validate_distinct_ids<'a>(ids: impl Iterator<Item = &'a str>) -> Result<()> {
     Ok(())
 }
 
-fn check_condition(index: usize, condition: &Condition<'_>, table: &TableWriter) -> Result<()> {
-    let actual = table
-        .find_live_row(condition.id)
-        .map_or(Timestamp::ZERO, |row| row.commit_timestamp);
+pub(crate) fn check_condition(
+    index: usize,
+    condition: &Condition<'_>,
+    table: &TableWriter,
+    scope: Option<&FilterMatcher>,
+) -> Result<()> {
+    let row = table.find_live_row(condition.id);
+    scope::check_row(row, scope)?;
+    let actual = row.map_or(Timestamp::ZERO, |row| row.commit_timestamp);
     if actual == condition.commit_timestamp {
         return Ok(());
     }
@@ -357,9 +371,13 @@ fn check_condition(index: usize, condition: &Condition<'_>, table: &TableWriter)
         Timestamp::ZERO => "absent".to_owned(),
         _ => format!("at commit_timestamp {timestamp}"),
     };
+    let collection = condition
+        .collection
+        .map(|name| format!(" of collection {}", quote(name)));
     let message = format!(
-        "conditions[{index}] requires row {} to be {}, but it is {}",
+        "conditions[{index}] requires row {}{} to be {}, but it is {}",
         quote(condition.id),
+        collection.unwrap_or_default(),
         describe(condition.commit_timestamp),
         describe(actual),
     );

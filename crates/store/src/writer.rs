@@ -1,15 +1,14 @@
 //! The writer's handle.
 
-use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
+use std::{io, mem};
 
 use tidegate_core::command::CommandOutcome;
-use tidegate_core::{Result, Timestamp};
+use tidegate_core::{Command, Result, Timestamp};
 
 use crate::checkpoint::{CheckpointJob, Checkpointer};
-use crate::deduplication::RequestId;
 use crate::state::{BatchEffects, State};
 use crate::{Checkpoint, ResolvedChange, Store, StoreError};
 
@@ -23,31 +22,24 @@ const BATCH_OVERHEAD_BYTES: usize = 128;
 /// Applies the log to the store. Dropping it cancels a running checkpoint.
 pub struct StoreWriter {
     store: Arc<Store>,
-    state: State,
+    pub(crate) state: State,
     checkpointer: Option<Checkpointer>,
     previous_insertion_count: usize,
 }
 
 impl StoreWriter {
     pub(crate) fn new(store: Arc<Store>, state: State, checkpointer: Option<Checkpointer>) -> Self {
-        let writer = Self {
+        Self {
             store,
             state,
             checkpointer,
             previous_insertion_count: 0,
-        };
-        writer.record_log_purge();
-        writer
+        }
     }
 
     /// Returns the readers' handle.
     pub fn get_store(&self) -> &Arc<Store> {
         &self.store
-    }
-
-    /// Returns whether the first result of `request_id` is stored.
-    pub fn has_result(&self, request_id: [u8; 16]) -> bool {
-        RequestId::parse(request_id).is_ok_and(|id| self.state.requests.find(id).is_some())
     }
 
     /// Sets whether the rows are known to be wrong. While `is_divergent`, commands apply as usual,
@@ -56,20 +48,8 @@ impl StoreWriter {
         self.state.is_divergent = is_divergent;
     }
 
-    /// Returns whether every later command with `request_id` returns a stored success or
-    /// `REQUEST_EXPIRED`, whatever its rows.
-    pub fn is_request_completed(&self, request_id: [u8; 16]) -> bool {
-        RequestId::parse(request_id).is_ok_and(|id| self.state.requests.is_completed(id))
-    }
-
-    /// Records that the log may lack the commands applied so far, for
-    /// [`Store::may_precede_log_purge`]. Loading or installing a checkpoint does the same.
-    pub fn record_log_purge(&self) {
-        let id_time = self.state.requests.find_max_id_time(self.state.timestamp);
-        (self.store.max_purged_id_time).store(id_time, Ordering::Release);
-    }
-
-    /// Applies encoded [`Command`](tidegate_core::Command)s in order and returns their results.
+    /// Applies encoded [`Command`]s in order and returns their results. `on_success` receives each
+    /// one whose result is `Ok`, with the name of its collection in place of an alias.
     ///
     /// Each command, refused or not, takes the timestamp max(previous + 1, `proposed`). A repeated
     /// `request_id` returns the result of its first copy. An empty batch is a tick, which raises the
@@ -81,11 +61,12 @@ impl StoreWriter {
         &mut self,
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
+        on_success: impl FnMut(&Command<'_>, &str),
     ) -> Vec<Result<CommandOutcome>> {
         self.reclaim_memory(commands.is_empty());
-        let (results, effects) = self
-            .state
-            .apply_batch(proposed, commands, &self.store.registry);
+        let (results, effects) =
+            self.state
+                .apply_batch(proposed, commands, &self.store.registry, on_success);
         let command_bytes = commands.iter().map(|command| command.as_ref().len()).sum();
         self.publish(effects, command_bytes);
         results
@@ -97,14 +78,16 @@ impl StoreWriter {
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
     ) -> Vec<Result<Timestamp>> {
-        let results = self.apply_commands(proposed, commands).into_iter();
+        let results = self
+            .apply_commands(proposed, commands, |_, _| {})
+            .into_iter();
         results.map(|result| Ok(result?.timestamp)).collect()
     }
 
     /// Applies `changes` as one batch, and raises the applied timestamp to `timestamp`.
     ///
     /// Their timestamps must be above the applied one and at most `timestamp`. The changes to one
-    /// row, and those to the catalog, must be in timestamp order. `size_bytes` is the size of their
+    /// collection, and those to the catalog, must be in timestamp order. `size_bytes` is the size of their
     /// encoding, which counts toward the next checkpoint.
     ///
     /// # Errors
@@ -123,21 +106,21 @@ impl StoreWriter {
         Ok(())
     }
 
-    fn reclaim_memory(&mut self, is_tick: bool) {
+    pub(crate) fn reclaim_memory(&mut self, is_tick: bool) {
         let registry = &self.store.registry;
         // An idle log has only one batch a second.
         let budget = BASE_RECLAMATION_BUDGET * if is_tick { 8 } else { 1 }
             + 4 * self.previous_insertion_count;
         if let Some(checkpointer) = &self.checkpointer {
-            for moves in checkpointer.take_vector_moves(budget) {
-                self.state.move_vectors(&moves, registry);
+            for id in checkpointer.take_redirected_tables() {
+                self.state.schedule_reclamation(id);
             }
         }
         self.state.reclaim(registry, budget);
     }
 
     /// Shows a batch of `size_bytes` to snapshots and listeners.
-    fn publish(&mut self, effects: BatchEffects, size_bytes: usize) {
+    pub(crate) fn publish(&mut self, effects: BatchEffects, size_bytes: usize) {
         let tables = effects.changes.tables.iter();
         self.previous_insertion_count = tables.map(|table| table.inserted.len()).sum();
         let registry = &self.store.registry;
@@ -145,7 +128,8 @@ impl StoreWriter {
             listener.on_changes(&effects.changes);
         }
         if self.state.timestamp.0 > self.store.counting_start.load(Ordering::Relaxed) {
-            (self.store.total_written_bytes)
+            self.store
+                .total_written_bytes
                 .fetch_add(effects.inserted_bytes as u64, Ordering::Release);
         }
         if effects.has_metadata_update {
@@ -153,9 +137,10 @@ impl StoreWriter {
         }
         if let Some(checkpointer) = &mut self.checkpointer {
             checkpointer.record_deletes(&effects.changes);
+            checkpointer.record_scan_cost(effects.scan_cost_bytes as u64);
             checkpointer.record_write(
                 (BATCH_OVERHEAD_BYTES + size_bytes + effects.derived_bytes) as u64,
-                effects.external_vector_bytes as u64,
+                effects.external_bytes as u64,
             );
         }
     }
@@ -163,7 +148,11 @@ impl StoreWriter {
     /// Returns the agreed timestamp, if any, between the applied state and a batch `proposed` next.
     pub fn find_checksum_timestamp(&self, proposed: Timestamp) -> Option<Timestamp> {
         let applied = self.state.timestamp;
-        let next = self.state.requests.predict_batch_start(proposed, applied);
+        let next = self.state.requests.lock().predict_batch_start(
+            proposed,
+            applied,
+            self.state.catalog.get_cluster_version(),
+        );
         crate::ChecksumSample::find_timestamp(applied, next)
     }
 
@@ -195,12 +184,16 @@ impl StoreWriter {
         let Some(checkpointer) = &mut self.checkpointer else {
             return on_done(Err(create_in_memory_error()));
         };
+        let changed_slots = self.state.take_unsaved_slots();
+        let mut requests = self.state.requests.lock();
         let job = CheckpointJob {
             snapshot: self.store.pin_latest(),
+            changed_slots,
             log_state,
-            requests: self.state.requests.take_unsaved_records(),
-            window: self.state.requests.create_summary(),
+            requests: requests.take_unsaved_records(),
+            window: requests.create_summary(),
         };
+        drop(requests);
         checkpointer.submit(job, self.state.count_slots(), Box::new(on_done));
     }
 
@@ -239,7 +232,8 @@ impl StoreWriter {
         let (checkpoint, state) = checkpointer.install(staging_directory, verify_rows)?;
         on_installed(&checkpoint);
         self.state = state;
-        self.record_log_purge();
+        let loaded = mem::replace(&mut self.state.requests, Arc::clone(&self.store.requests));
+        mem::swap(&mut *loaded.lock(), &mut *self.store.requests.lock());
         for listener in self
             .store
             .registry
@@ -257,4 +251,19 @@ fn create_in_memory_error() -> StoreError {
         io::ErrorKind::Unsupported,
         "an in-memory store has no checkpoints",
     ))
+}
+
+#[cfg(test)]
+impl StoreWriter {
+    /// Applies `operation` to the collection `notes`.
+    pub(crate) fn apply_operation(&mut self, operation: tidegate_core::command::Operation<'_>) {
+        let command = tidegate_core::Command {
+            request_id: None,
+            collection: "notes",
+            operation,
+        };
+        self.apply_batch(Timestamp(1), &[command.encode()])
+            .remove(0)
+            .unwrap();
+    }
 }

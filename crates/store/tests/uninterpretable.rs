@@ -31,10 +31,7 @@ fn assert_exits(commands: &[Vec<u8>], expected: &str) {
     if std::env::var_os(CHILD_VARIABLE).is_some() {
         let (_store, mut writer) = Store::open_in_memory();
         writer.apply_batch(Timestamp(1), &[encode_version(2, Timestamp::ZERO)]);
-        let settings = CollectionSettings {
-            dimension: 2,
-            metric: Metric::L2,
-        };
+        let settings = CollectionSettings::new(2, Metric::L2);
         writer.apply_batch(
             Timestamp(2),
             &[encode_operation(Operation::CreateCollection(settings))],

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Route};
-use tidegate_core::CollectionSettings;
+use tidegate_core::{CollectionSettings, ErrorCode, VectorType};
 use tidegate_proto::{
     Collection, Consistency, ListCollectionsRequest, ReadOperation, ReadOptions, WriteOperation,
     WriteResponse,
@@ -104,7 +104,8 @@ impl Cluster {
         &self,
         request: impl WriteOperation + Clone,
     ) -> tidegate_core::Result<WriteResponse> {
-        (self.runtime).block_on(write_with_retries(self.client.clone(), request))
+        self.runtime
+            .block_on(write_with_retries(self.client.clone(), request))
     }
 }
 
@@ -120,6 +121,7 @@ pub(crate) fn parse_settings(collection: &Collection) -> Result<CollectionSettin
     Ok(CollectionSettings {
         dimension: collection.dimension as usize,
         metric: collection.metric.parse()?,
+        vector_type: VectorType::parse_field(&collection.vector_type)?,
     })
 }
 
@@ -130,24 +132,35 @@ pub(crate) async fn read_with_retries<R: ReadOperation>(
     retry_until_timeout(move || client.read(request.clone(), &Route::Any)).await
 }
 
-/// All attempts share one `request_id`, so a late copy cannot overwrite a later batch.
+/// All attempts that may apply share one `request_id`, so a late copy cannot overwrite a later batch.
 pub(crate) async fn write_with_retries(
     client: Client,
     mut request: impl WriteOperation + Clone,
 ) -> tidegate_core::Result<WriteResponse> {
-    let options = request.get_options_mut();
-    options.request_id = Uuid::now_v7().to_string();
-    options.timeout_ms = Some(REQUEST_TIMEOUT_MS);
-    retry_until_timeout(move || {
-        let (client, request) = (client.clone(), request.clone());
-        async move { client.write(request, &Route::Balanced).await }
-    })
-    .await
+    loop {
+        let options = request.get_options_mut();
+        options.request_id = Uuid::now_v7().to_string();
+        options.timeout_ms = Some(REQUEST_TIMEOUT_MS);
+        let (started_at, mut call_count) = (Instant::now(), 0);
+        let result = retry_until_timeout(|| {
+            call_count += 1;
+            let (client, request) = (client.clone(), request.clone());
+            async move { client.write_bulk(request).await }
+        })
+        .await;
+        // The only copy has expired in the queue of a slow link.
+        let has_expired = result
+            .as_ref()
+            .is_err_and(|error| error.code == ErrorCode::RequestExpired);
+        if !(has_expired && call_count == 1 && started_at.elapsed() > RETRY_TIMEOUT) {
+            return result;
+        }
+    }
 }
 
 /// A bulk job outlasts overload and elections, which the client's retry budget does not.
 async fn retry_until_timeout<T, F: Future<Output = tidegate_core::Result<T>>>(
-    send: impl Fn() -> F,
+    mut send: impl FnMut() -> F,
 ) -> tidegate_core::Result<T> {
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use tidegate_client::{Client, ClientOptions, ClusterBinding, Connection, CredentialArgs};
+use tidegate_client::{
+    Client, ClientOptions, ClusterBinding, Connection, CredentialArgs, prefetch_address,
+};
 use tidegate_proto::StatusRequest;
 use tokio::time::timeout;
 
@@ -35,13 +37,17 @@ pub async fn connect_to_cluster(urls: &[String], credentials: &CredentialArgs) -
     if urls.len() > 1 {
         // `Client::connect` reports the errors.
         let get_cluster_id = async |url: &String| {
+            prefetch_address(url).await;
             let connection =
                 Connection::new(url.trim_end_matches('/'), &options.connection).ok()?;
             let status = timeout(STATUS_TIMEOUT, connection.call(StatusRequest {})).await;
             status.ok()?.ok()?.cluster_id
         };
         let ids = join_all(urls.iter().map(get_cluster_id)).await;
-        let reports = (ids.into_iter().zip(urls)).filter_map(|(id, url)| Some((id?, url.as_str())));
+        let reports = ids
+            .into_iter()
+            .zip(urls)
+            .filter_map(|(id, url)| Some((id?, url.as_str())));
         if let Some(id) = find_single_cluster(reports)? {
             // Nodes that answer only later cannot select another cluster.
             let id = u64::from_str_radix(&id, 16)?;

@@ -3,67 +3,41 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use indicatif::ProgressBar;
 use tidegate_client::connect_channel;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
-use tidegate_proto::tidegate_client::TidegateClient;
-use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, convert_status_to_error};
+use tidegate_proto::{DumpHeader, DumpRequest, convert_status_to_error};
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
 use tonic::{Status, Streaming};
 
 use crate::cluster::{Cluster, create_strong_read_options};
+use crate::dump_message::{DumpCodec, DumpMessage, DumpValidator};
+use crate::progress::report_progress;
 
+const DUMP_PATH: &str = "/tidegate.v1.Tidegate/Dump";
 /// A node without a leader holds a strong read until its timeout.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Ends the wait for a node that is paused or cut off. HTTP/2 pings would miss a log node behind an
 /// index node, and on a slow link their answers queue behind the rows.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Checks that the messages of a dump hold exactly the rows that its header announces.
-pub(crate) struct DumpValidator {
-    /// The rows still expected for each collection.
-    remaining_counts: Vec<u64>,
-}
-
-impl DumpValidator {
-    pub fn new(header: &DumpHeader) -> Self {
-        Self {
-            remaining_counts: header
-                .collections
-                .iter()
-                .map(|collection| collection.row_count)
-                .collect(),
-        }
+/// Passes each message of `read_message` to `write_message`, and counts its rows in `progress`.
+pub(crate) fn copy_messages(
+    progress: ProgressBar,
+    mut read_message: impl FnMut() -> Result<Option<DumpMessage>>,
+    mut write_message: impl FnMut(DumpMessage) -> Result<()>,
+) -> Result<()> {
+    let mut row_count = 0;
+    while let Some(message) = read_message()? {
+        row_count += message.outline.rows.len() as u64;
+        write_message(message)?;
+        report_progress(&progress, row_count, row_count);
     }
-
-    pub fn check_message(&mut self, message: &DumpResponse) -> Result<()> {
-        let count = self
-            .remaining_counts
-            .get_mut(message.collection_index as usize);
-        let count = count.context("rows belong to a collection that the header does not list")?;
-        *count = count
-            .checked_sub(message.rows.len() as u64)
-            .context("a collection has more rows than announced")?;
-        Ok(())
-    }
-
-    pub fn check_end(&self) -> Result<()> {
-        let missing_count: u64 = self.remaining_counts.iter().sum();
-        ensure!(
-            missing_count == 0,
-            "the last {missing_count} rows are missing"
-        );
-        Ok(())
-    }
-}
-
-pub(crate) fn count_rows(header: &DumpHeader) -> u64 {
-    header
-        .collections
-        .iter()
-        .map(|collection| collection.row_count)
-        .sum()
+    Ok(())
 }
 
 fn convert_status(status: Status) -> tidegate_core::Error {
@@ -89,17 +63,15 @@ async fn wait_for_response<T>(
 pub(crate) struct Dump<'a> {
     pub header: DumpHeader,
     cluster: &'a Cluster,
-    stream: Streaming<DumpResponse>,
-    validator: DumpValidator,
+    stream: Streaming<DumpMessage>,
+    pub validator: DumpValidator,
 }
 
 impl<'a> Dump<'a> {
-    /// Starts a dump that covers every acknowledged write, from the first node that can serve it.
-    /// An empty `collection` selects all.
-    pub fn open(cluster: &'a Cluster, collection: &str) -> Result<Self> {
-        let start = |url| start_stream(cluster, url, collection);
-        let (header, stream) =
-            cluster.run_until_interrupt(call_with_hedging(&cluster.urls, start))??;
+    /// Starts a dump that covers every acknowledged write, from the first node at `urls` that can serve it.
+    pub fn open(cluster: &'a Cluster, urls: &[String], request: &DumpRequest) -> Result<Self> {
+        let start = |url| start_stream(cluster, url, request.clone());
+        let (header, stream) = cluster.run_until_interrupt(call_with_hedging(urls, start))??;
         Ok(Self {
             validator: DumpValidator::new(&header),
             header,
@@ -109,14 +81,13 @@ impl<'a> Dump<'a> {
     }
 
     /// Returns the next rows, or `None` once all have arrived.
-    pub fn receive_message(&mut self) -> Result<Option<DumpResponse>> {
+    pub fn receive_message(&mut self) -> Result<Option<DumpMessage>> {
         let message = wait_for_response(self.stream.message());
-        let message = (self.cluster.run_until_interrupt(message)?)
-            .map_err(|error| anyhow!("the node stopped sending rows: {error}"))?;
-        match &message {
-            Some(message) => self.validator.check_message(message)?,
-            None => self.validator.check_end()?,
-        }
+        let message = self
+            .cluster
+            .run_until_interrupt(message)?
+            .context("the node stopped sending rows")?;
+        self.validator.check_message(message.as_ref())?;
         Ok(message)
     }
 }
@@ -130,13 +101,19 @@ async fn call_with_hedging<'a, T, F: Future<Output = tidegate_core::Result<T>>>(
     let mut attempts = FuturesUnordered::new();
     let mut failures = Vec::new();
     loop {
-        attempts.extend((urls.next()).map(|url| call(url).map(move |result| (url, result))));
+        attempts.extend(
+            urls.next()
+                .map(|url| call(url).map(move |result| (url, result))),
+        );
         match tokio::time::timeout(HEDGE_DELAY, attempts.next()).await {
             Ok(Some((url, Err(error)))) if error.code.is_retryable() => {
                 failures.push(format!("{url}: {error}"));
             }
             Ok(Some((_, result))) => return Ok(result?),
-            Ok(None) => bail!("no node can send the rows ({})", failures.join("; ")),
+            Ok(None) => {
+                let message = format!("no node can send the rows ({})", failures.join("; "));
+                bail!(tidegate_core::Error::unavailable(message))
+            }
             Err(_) => {}
         }
     }
@@ -145,26 +122,33 @@ async fn call_with_hedging<'a, T, F: Future<Output = tidegate_core::Result<T>>>(
 async fn start_stream(
     cluster: &Cluster,
     url: &str,
-    collection: &str,
-) -> tidegate_core::Result<(DumpHeader, Streaming<DumpResponse>)> {
-    let options = Some(create_strong_read_options());
-    let mut request = tonic::Request::new(DumpRequest {
-        collection: collection.to_owned(),
-        options,
-    });
+    mut request: DumpRequest,
+) -> tidegate_core::Result<(DumpHeader, Streaming<DumpMessage>)> {
+    request.options = Some(create_strong_read_options());
+    let needs_listing = request.include_listing;
+    let mut request = tonic::Request::new(request);
     if let Some(value) = cluster.connection_options.get_authorization()? {
         request.metadata_mut().insert("authorization", value);
     }
     let channel = connect_channel(url, &cluster.connection_options).await?;
-    let mut client = TidegateClient::new(channel).max_decoding_message_size(MAX_REQUEST_BYTES);
-    let mut stream = wait_for_response(client.dump(request)).await?.into_inner();
-    let header = wait_for_response(stream.message())
-        .await?
-        .and_then(|message| message.header);
-    Ok((
-        header.ok_or_else(|| tidegate_core::Error::unavailable("the dump has no header"))?,
-        stream,
-    ))
+    let mut client = Grpc::new(channel).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let call = async {
+        client
+            .ready()
+            .await
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let path = PathAndQuery::from_static(DUMP_PATH);
+        client.server_streaming(request, path, DumpCodec).await
+    };
+    let mut stream = wait_for_response(call).await?.into_inner();
+    let message = wait_for_response(stream.message()).await?;
+    match message.and_then(|message| message.outline.header) {
+        Some(header) if header.has_listing || !needs_listing => Ok((header, stream)),
+        Some(_) => Err(tidegate_core::Error::unavailable(
+            "a node before release 0.4 sends no increment",
+        )),
+        None => Err(tidegate_core::Error::unavailable("the dump has no header")),
+    }
 }
 
 #[cfg(test)]

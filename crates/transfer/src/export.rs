@@ -1,26 +1,27 @@
 //! `tidegate export`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tidegate_core::validation::validate_collection_name;
+use tidegate_proto::DumpRequest;
 
-use crate::cluster::{Cluster, ClusterArgs};
-use crate::dump::Dump;
+use crate::cluster::ClusterArgs;
+use crate::dump::{Dump, copy_messages};
 use crate::formats::{Format, create_sink};
-use crate::output::STANDARD_STREAM;
-use crate::progress::{create_progress_bar, report_progress};
+use crate::output::Output;
+use crate::stream::get_output_name;
 
 /// The arguments of `tidegate export`.
 #[derive(Debug, clap::Args)]
 pub struct ExportArgs {
-    /// The file to write, or - for JSON Lines on standard output
+    /// The file or pipe to write, or - for standard output
     file: PathBuf,
     /// The collection to export
     #[arg(long, value_name = "NAME")]
     collection: String,
-    /// The file format [default: by the file's extension]
+    /// The file format [default: by the file's extension, or jsonl for a stream]
     #[arg(long)]
     format: Option<Format>,
     /// Replace the file if it exists
@@ -35,38 +36,36 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
     let start = Instant::now();
     validate_collection_name(&args.collection)?;
     let format = Format::resolve(args.format, &args.file)?;
-    let cluster = Cluster::connect(&args.cluster)?;
-    let mut dump = Dump::open(&cluster, &args.collection)?;
+    let (output, cluster) = Output::create_with_cluster(&args.file, args.overwrite, &args.cluster)?;
+    let reporter = output.create_reporter()?;
+    let request = DumpRequest {
+        collection: args.collection.clone(),
+        ..DumpRequest::default()
+    };
+    let mut dump = Dump::open(&cluster, &cluster.urls, &request)?;
     let entry = dump
         .header
         .collections
         .first()
         .context("the node sent no collection")?;
-    if args.file != Path::new(STANDARD_STREAM) {
-        cluster.catch_interrupts()?;
-    }
-    let mut sink = create_sink(
-        format,
-        &args.file,
-        args.overwrite,
-        [entry.row_count, entry.dimension.into()],
+    let row_count = entry.row_count;
+    let mut sink = create_sink(format, output, [row_count, entry.dimension.into()])?;
+    let describe_failure = || format!("cannot write {}", get_output_name(&args.file).display());
+    copy_messages(
+        reporter.create_progress_bar(row_count),
+        || dump.receive_message(),
+        |message| {
+            sink.write_rows(&message.decode_rows()?)
+                .with_context(describe_failure)
+        },
     )?;
-    let describe_failure = || format!("cannot write {}", args.file.display());
-    let (progress, mut row_count) = (create_progress_bar(Some(entry.row_count)), 0);
-    while let Some(message) = dump.receive_message()? {
-        sink.write_rows(&message.rows)
-            .with_context(describe_failure)?;
-        row_count += message.rows.len() as u64;
-        report_progress(&progress, row_count, row_count);
-    }
     let paths = sink.finish().with_context(describe_failure)?;
-    drop(progress);
     let paths: Vec<_> = paths.iter().map(|path| path.to_string_lossy()).collect();
-    eprintln!(
+    reporter.print_summary(format_args!(
         "exported {row_count} rows at watermark {} to {} in {:.1?}",
         dump.header.watermark,
         paths.join(" and "),
         start.elapsed()
-    );
+    ));
     Ok(())
 }

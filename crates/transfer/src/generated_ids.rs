@@ -33,7 +33,9 @@ impl IdConflict {
                 options: Some(create_strong_read_options()),
                 ..ScanRequest::default()
             })?;
-            next_id = (page.rows.iter())
+            next_id = page
+                .rows
+                .iter()
                 .filter_map(|row| row.id.parse::<i64>().ok()?.checked_add(1))
                 .fold(next_id, i64::max);
             cursor = page.next_cursor;
@@ -57,6 +59,7 @@ pub(crate) async fn find_stored_ids(
             collection: collection.to_owned(),
             ids: rows.iter().map(|row| row.id.clone()).collect(),
             options: Some(create_strong_read_options()),
+            ..Default::default()
         };
         let response = read_with_retries(client, request).await?;
         let rows: HashMap<_, _> = rows
@@ -81,6 +84,7 @@ pub(crate) async fn find_stored_ids(
 pub(crate) async fn insert_rows(client: Client, mut request: WriteRequest) -> Result<()> {
     while !request.upserts.is_empty() {
         let require_absence = |row: &Upsert| Condition {
+            collection: String::new(),
             id: row.id.clone(),
             commit_timestamp: 0,
         };

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidegate_core::validation::{quote, validate_collection_name};
-use tidegate_core::{CollectionSettings, Metric};
+use tidegate_core::{CollectionSettings, Metric, VectorType};
 use tidegate_proto::{CreateCollectionRequest, Upsert};
 
 use crate::cluster::{Cluster, ClusterArgs, parse_settings};
@@ -14,8 +14,9 @@ use crate::formats::{
     Format, InputArgs, InputFile, RowSource, VectorValidator, list_input_files, open_source,
 };
 use crate::generated_ids::{IdConflict, find_stored_ids};
-use crate::progress::{create_progress_bar, report_progress};
+use crate::progress::{create_progress_bar, print_message, report_progress};
 use crate::staging::clean_up_abandoned_directories;
+use crate::stream::{get_input_name, is_sequential_input};
 use crate::upload::Uploader;
 
 /// The arguments of `tidegate import`.
@@ -30,6 +31,9 @@ pub struct ImportArgs {
     /// The metric of a new collection: cosine, dot or l2 [default: cosine]
     #[arg(long)]
     metric: Option<Metric>,
+    /// The type to which a new collection rounds vectors: float32 or float16 [default: float32]
+    #[arg(long, value_name = "TYPE")]
+    vector_type: Option<VectorType>,
     /// Report each invalid row and continue, instead of stopping at the first
     #[arg(long)]
     skip_invalid: bool,
@@ -72,7 +76,9 @@ impl Importer<'_> {
         let may_collide = is_insert_only && self.has_collection;
         self.set_insert_only(is_insert_only)?;
         let describe_failure = || format!("cannot read {}", path.display());
-        (source.infer_column_types(self.validator)).with_context(describe_failure)?;
+        source
+            .infer_column_types(self.validator)
+            .with_context(describe_failure)?;
         while let Some(rows) = source.read_rows().with_context(describe_failure)? {
             let mut stored_ids = HashSet::new();
             if may_collide && let Some((cluster, _)) = &self.cluster {
@@ -95,7 +101,7 @@ impl Importer<'_> {
                             return Ok(Some(description));
                         }
                         self.skipped_count += 1;
-                        progress.suspend(|| eprintln!("skipped {description}"));
+                        progress.suspend(|| print_message(format_args!("skipped {description}")));
                     }
                 }
             }
@@ -105,7 +111,7 @@ impl Importer<'_> {
     }
 
     fn set_insert_only(&mut self, is_insert_only: bool) -> Result<()> {
-        (self.cluster.as_mut()).map_or(Ok(()), |(_, uploader)| {
+        self.cluster.as_mut().map_or(Ok(()), |(_, uploader)| {
             uploader.set_insert_only(is_insert_only)
         })
     }
@@ -117,8 +123,9 @@ impl Importer<'_> {
         else {
             return error;
         };
-        let next_id =
-            (conflict.find_next_id(cluster)).map_or("NUMBER".to_owned(), |id| id.to_string());
+        let next_id = conflict
+            .find_next_id(cluster)
+            .map_or("NUMBER".to_owned(), |id| id.to_string());
         anyhow!(
             "cannot import {}: {conflict}; pass --first-id {next_id} to continue after its largest id, or --overwrite to replace its rows",
             path.display()
@@ -135,6 +142,7 @@ impl Importer<'_> {
                 collection: self.args.collection.clone().unwrap_or_default(),
                 dimension: row.vector.len() as u32,
                 metric: self.validator.metric.to_string(),
+                vector_type: self.validator.vector_type.to_string(),
                 ..CreateCollectionRequest::default()
             })?;
         }
@@ -142,26 +150,34 @@ impl Importer<'_> {
     }
 }
 
-/// Returns the settings of the collection `name` if it exists.
+/// Returns the settings of the collection or alias `name` if it exists.
 fn find_settings(
     cluster: &Cluster,
     name: &str,
-    metric: Option<Metric>,
+    args: &ImportArgs,
 ) -> Result<Option<CollectionSettings>> {
     validate_collection_name(name)?;
-    let Some(collection) = cluster
-        .list_collections()?
-        .into_iter()
-        .find(|collection| collection.name == name)
-    else {
+    let Some(collection) = cluster.list_collections()?.into_iter().find(|collection| {
+        collection.name == name || collection.aliases.iter().any(|alias| alias == name)
+    }) else {
         return Ok(None);
     };
     let settings = parse_settings(&collection)?;
-    if let Some(metric) = metric.filter(|&metric| metric != settings.metric) {
+    if let Some(metric) = args.metric.filter(|&metric| metric != settings.metric) {
         bail!(
             "--metric is {metric}, but collection {} exists with metric {}",
             quote(name),
             settings.metric
+        );
+    }
+    if let Some(vector_type) = args
+        .vector_type
+        .filter(|&other| other != settings.vector_type)
+    {
+        bail!(
+            "--vector-type is {vector_type}, but collection {} exists with vector_type {}",
+            quote(name),
+            settings.vector_type
         );
     }
     Ok(Some(settings))
@@ -187,11 +203,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     };
     // A missing file or column is found before any row is written. A pipe can be read only once.
     for file in &files {
-        if file
-            .path
-            .metadata()
-            .map_or(true, |metadata| metadata.is_file())
-        {
+        if !is_sequential_input(&file.path) {
             open_file(file, 0)?;
         }
     }
@@ -200,15 +212,19 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     let cluster = (!args.dry_run)
         .then(|| Cluster::connect(&args.cluster))
         .transpose()?;
-    let settings = (cluster.as_ref()).map_or(Ok(None), |cluster| {
-        find_settings(cluster, name, args.metric)
-    })?;
+    let settings = cluster
+        .as_ref()
+        .map_or(Ok(None), |cluster| find_settings(cluster, name, &args))?;
     let metric = settings.map(|settings| settings.metric).or(args.metric);
+    let vector_type = settings
+        .map(|settings| settings.vector_type)
+        .or(args.vector_type);
     let mut importer = Importer {
         args: &args,
         validator: VectorValidator {
             dimension: settings.map(|settings| settings.dimension),
             metric: metric.unwrap_or(Metric::Cosine),
+            vector_type: vector_type.unwrap_or_default(),
         },
         has_collection: settings.is_some(),
         cluster: cluster
@@ -221,7 +237,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     for file in &files {
         let source = open_file(file, importer.row_count + importer.skipped_count);
         result = source
-            .and_then(|source| importer.import_file(&file.path, source))
+            .and_then(|source| importer.import_file(get_input_name(&file.path), source))
             // A conflict must be reported for the file that has it.
             .and_then(|invalid_row| importer.set_insert_only(false).map(|()| invalid_row))
             .map_err(|error| importer.explain_error(&file.path, error));
@@ -263,9 +279,9 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     } else {
         String::new()
     };
-    eprintln!(
+    print_message(format_args!(
         "{verb} {row_count} rows{skipped} in {:.1?}",
         start.elapsed()
-    );
+    ));
     Ok(())
 }

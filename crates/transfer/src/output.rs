@@ -1,53 +1,133 @@
-//! Output files that appear only once they are complete.
+//! The destination of an export or a backup: a file that appears only once it is complete, or a stream.
 
+use std::fmt;
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
 
+use crate::cluster::{Cluster, ClusterArgs};
+use crate::progress::{create_progress_bar, print_message};
 use crate::staging::StagedFile;
+use crate::stream::{duplicate_descriptor, get_output_name, is_stream, open_output_stream};
 
-/// Stands for standard input or output.
-pub(crate) const STANDARD_STREAM: &str = "-";
-
-/// A staged file, or standard output.
-pub(crate) struct Output(Option<(StagedFile, File)>);
+pub(crate) struct Output {
+    pub path: PathBuf,
+    pub file: File,
+    pub is_overwriting: bool,
+    /// Absent for a stream.
+    staged: Option<StagedFile>,
+}
 
 impl Output {
     pub fn create(path: &Path, is_overwriting: bool) -> Result<Self> {
-        if path == Path::new(STANDARD_STREAM) {
-            return Ok(Self(None));
+        let staged = (!is_stream(path))
+            .then(|| StagedFile::new(path, is_overwriting))
+            .transpose()?;
+        let file = match &staged {
+            Some(staged) => File::create(staged.get_path()),
+            None => open_output_stream(path),
+        };
+        Ok(Self {
+            path: path.to_owned(),
+            file: file.with_context(|| format!("cannot open {}", path.display()))?,
+            is_overwriting,
+            staged,
+        })
+    }
+
+    /// Also connects to the cluster, in the order that the kind of output requires.
+    pub fn create_with_cluster(
+        path: &Path,
+        is_overwriting: bool,
+        cluster_args: &ClusterArgs,
+    ) -> Result<(Self, Cluster)> {
+        if is_stream(path) {
+            // The reader of a named pipe sees its end if the connection fails. Signals keep their
+            // default action, which also ends a blocked write.
+            let output = Self::create(path, is_overwriting)?;
+            return Ok((output, Cluster::connect(cluster_args)?));
         }
-        let staged = StagedFile::new(path, is_overwriting)?;
-        let file = File::create(staged.get_path())?;
-        Ok(Self(Some((staged, file))))
+        let cluster = Cluster::connect(cluster_args)?;
+        cluster.catch_interrupts()?;
+        Ok((Self::create(path, is_overwriting)?, cluster))
+    }
+
+    /// Fails if binary content would be written to a terminal.
+    pub fn refuse_terminal(&self) -> Result<()> {
+        ensure!(
+            !self.file.is_terminal(),
+            "{} is a terminal, but the format is binary; redirect it or name a file",
+            get_output_name(&self.path).display()
+        );
+        Ok(())
+    }
+
+    pub fn create_reporter(&self) -> io::Result<OutputReporter> {
+        let output = self.file.metadata()?;
+        let stderr = duplicate_descriptor(io::stderr())?.metadata()?;
+        let is_stderr = (output.dev(), output.ino()) == (stderr.dev(), stderr.ino());
+        Ok(OutputReporter {
+            has_progress_bar: output.is_file(),
+            has_summary: !is_stderr || self.file.is_terminal(),
+        })
     }
 
     /// The writer must be flushed before [`commit`](Self::commit).
-    pub fn create_writer(&self) -> io::Result<BufWriter<Box<dyn Write + Send>>> {
-        let writer: Box<dyn Write + Send> = match &self.0 {
-            Some((_, file)) => Box::new(file.try_clone()?),
-            None => Box::new(io::stdout()),
-        };
-        Ok(BufWriter::with_capacity(256 << 10, writer))
+    pub fn create_writer(&self) -> io::Result<BufWriter<File>> {
+        Ok(BufWriter::with_capacity(256 << 10, self.file.try_clone()?))
     }
 
-    /// Makes the written bytes durable. A full disk may be reported only now.
+    /// Makes the bytes of a regular file durable. A full disk may be reported only now.
     fn finish_file(self) -> io::Result<Option<StagedFile>> {
-        self.0
-            .map(|(staged, file)| file.sync_all().map(|()| staged))
-            .transpose()
+        if self.file.metadata()?.is_file() {
+            self.file.sync_all()?;
+        }
+        Ok(self.staged)
     }
 
+    /// Returns the name of the output in messages.
     pub fn commit(self) -> Result<PathBuf> {
-        (self.finish_file()?).map_or(Ok("standard output".into()), StagedFile::commit)
+        let name = get_output_name(&self.path).to_owned();
+        self.finish_file()?.map_or(Ok(name), StagedFile::commit)
     }
 
     /// See [`StagedFile::commit_pair`].
     pub fn commit_pair(self, companion: Self) -> Result<Vec<PathBuf>> {
         let files = self.finish_file()?.zip(companion.finish_file()?);
-        let (file, companion) = files.context("standard output cannot hold two files")?;
+        let (file, companion) = files.context("a stream cannot be one of two files")?;
         file.commit_pair(companion)
+    }
+}
+
+/// Reports on standard error, unless that would interfere with the output.
+pub(crate) struct OutputReporter {
+    /// The reader of a pipe may print to the same terminal.
+    has_progress_bar: bool,
+    /// After `2>&1`, the summary would corrupt the output.
+    has_summary: bool,
+}
+
+impl OutputReporter {
+    /// The reporter of an output that is no stream.
+    pub const UNRESTRICTED: Self = Self {
+        has_progress_bar: true,
+        has_summary: true,
+    };
+
+    pub fn create_progress_bar(&self, row_count: u64) -> ProgressBar {
+        match self.has_progress_bar {
+            true => create_progress_bar(Some(row_count)),
+            false => ProgressBar::hidden(),
+        }
+    }
+
+    pub fn print_summary(&self, summary: fmt::Arguments<'_>) {
+        if self.has_summary {
+            print_message(summary);
+        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The process that owns such a directory locks a file in it. A directory whose lock is free was
 //! left by a killed process, and the next command that writes beside it cleans it up. See
-//! `journal/import-export.md`.
+//! `journal/decisions/rows/import-export.md`.
 
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions, TryLockError};
@@ -14,6 +14,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tempfile::{NamedTempFile, TempPath};
 use tidegate_store::file::sync_directory;
+
+use crate::progress::print_message;
 
 const DIRECTORY_PREFIX: &str = "tidegate-output-";
 const DIRECTORY_SUFFIX: &str = ".tmp";
@@ -27,7 +29,7 @@ const JOURNAL_NAME: &str = "destinations.json";
 const UNLOCKED_DIRECTORY_TIMEOUT: Duration = Duration::from_hours(24);
 
 /// Refuses a `path` that exists, unless it is a regular file and `is_overwriting` is set.
-fn check_destination(path: &Path, is_overwriting: bool) -> Result<()> {
+pub(crate) fn check_destination(path: &Path, is_overwriting: bool) -> Result<()> {
     if let Ok(metadata) = path.metadata() {
         ensure!(
             metadata.is_file(),
@@ -41,6 +43,34 @@ fn check_destination(path: &Path, is_overwriting: bool) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Gives the file at `path` mode 0600, or the mode, owner and group of the `destination` which it
+/// replaces. Returns whether there is one.
+fn prepare_commit(path: &Path, destination: &Path, is_overwriting: bool) -> Result<bool> {
+    check_destination(destination, is_overwriting)?;
+    let (replaced, mut mode) = (destination.metadata().ok(), 0o600);
+    if let Some(replaced) = &replaced {
+        // Only root can set another owner. A different group must not get the old one's access.
+        let result = chown(path, Some(replaced.uid()), Some(replaced.gid()))
+            .or_else(|_| chown(path, None, Some(replaced.gid())));
+        mode = result.map_or(replaced.mode() & !0o070, |()| replaced.mode());
+    }
+    fs::set_permissions(path, Permissions::from_mode(mode))?;
+    Ok(replaced.is_some())
+}
+
+/// Moves the synchronized file at `path` to `destination`.
+pub(crate) fn commit_file(path: &Path, destination: &Path, is_overwriting: bool) -> Result<()> {
+    let is_replacing = prepare_commit(path, destination, is_overwriting)?;
+    let mut file = TempPath::try_from_path(path)?;
+    file.disable_cleanup(true);
+    if is_replacing {
+        file.persist(destination)?;
+    } else {
+        file.persist_noclobber(destination)?;
+    }
+    Ok(sync_directory(&get_parent(destination))?)
 }
 
 /// A file that neither other users nor a second command can open before it is committed.
@@ -71,31 +101,9 @@ impl StagedFile {
         self.directory.join(OUTPUT_NAME)
     }
 
-    /// Gives the file mode 0600, or the mode, owner and group of the file which it replaces. Returns
-    /// whether there is one.
-    fn prepare_commit(&self) -> Result<bool> {
-        check_destination(&self.destination, self.is_overwriting)?;
-        let replaced = self.destination.metadata().ok();
-        let (path, mut mode) = (self.get_path(), 0o600);
-        if let Some(replaced) = &replaced {
-            // Only root can set another owner. A different group must not get the old one's access.
-            let result = chown(&path, Some(replaced.uid()), Some(replaced.gid()))
-                .or_else(|_| chown(&path, None, Some(replaced.gid())));
-            mode = result.map_or(replaced.mode() & !0o070, |()| replaced.mode());
-        }
-        fs::set_permissions(path, Permissions::from_mode(mode))?;
-        Ok(replaced.is_some())
-    }
-
     /// Moves the file to its destination, and returns that.
     pub fn commit(self) -> Result<PathBuf> {
-        let file = TempPath::try_from_path(self.get_path())?;
-        if self.prepare_commit()? {
-            file.persist(&self.destination)?;
-        } else {
-            file.persist_noclobber(&self.destination)?;
-        }
-        sync_directory(&get_parent(&self.destination))?;
+        commit_file(&self.get_path(), &self.destination, self.is_overwriting)?;
         Ok(self.destination.clone())
     }
 
@@ -125,8 +133,9 @@ impl StagedFile {
     }
 
     fn prepare_pair(&self, companion: &Self) -> Result<[(PathBuf, PathBuf); 4]> {
-        self.prepare_commit()?;
-        companion.prepare_commit()?;
+        for file in [self, companion] {
+            prepare_commit(&file.get_path(), &file.destination, file.is_overwriting)?;
+        }
         fs::rename(companion.get_path(), self.directory.join(COMPANION_NAME))?;
         let names = [self, companion]
             .map(|file| file.destination.file_name().unwrap_or_default().to_owned());
@@ -161,11 +170,14 @@ impl ParentLock {
         let path = destination.with_file_name(PARENT_LOCK_NAME);
         loop {
             // Another user's file may be read-only.
-            let file = (File::options().append(true).create(true).open(&path))
+            let file = File::options()
+                .append(true)
+                .create(true)
+                .open(&path)
                 .or_else(|error| File::open(&path).map_err(|_| error))?;
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if is_blocking => {
-                    eprintln!("waiting for the lock on {}", path.display());
+                    print_message(format_args!("waiting for the lock on {}", path.display()));
                     file.lock()?;
                 }
                 result => result?,
@@ -245,7 +257,10 @@ fn clean_up_directory(directory: &Path, lock: Option<File>) {
     if let Err(error) = result.and_then(|()| fs::remove_dir_all(directory))
         && directory.exists()
     {
-        eprintln!("cannot clean up {}: {error}", directory.display());
+        print_message(format_args!(
+            "cannot clean up {}: {error}",
+            directory.display()
+        ));
     }
 }
 

@@ -160,7 +160,8 @@ impl<'a> Uploader<'a> {
             .pop_front_if(|batch| batch.number <= last_number)
         {
             let latency = self.cluster.run_until_interrupt(batch.response)???;
-            (self.window).record_acknowledgement(batch.size_bytes, batch.queue_bytes, latency);
+            self.window
+                .record_acknowledgement(batch.size_bytes, batch.queue_bytes, latency);
             for key in batch.keys {
                 if let Entry::Occupied(entry) = self.positions.entry(key)
                     && entry.get().0 == batch.number

@@ -76,6 +76,14 @@ def find_leader(nodes: list[Node]) -> Node | None:
     )
 
 
+def wait_for_leader(nodes: list[Node], timeout_seconds: float = 30) -> Node:
+    deadline = time.monotonic() + timeout_seconds
+    while not (leader := find_leader(nodes)):
+        assert time.monotonic() < deadline, f"no leader within {timeout_seconds} s"
+        time.sleep(0.05)
+    return leader
+
+
 def run_command(node: Node, *arguments: str) -> bool:
     result = subprocess.run(
         [node.binary, *arguments, "--url", node.url], capture_output=True, text=True, timeout=90

@@ -29,7 +29,8 @@ def find_failed_batches() -> str | None:
         subprocess.run(command + large_load, check=True, capture_output=True)
         command += ["--rows", "20000"]
         subprocess.run([*command, "--load-only"], check=True, capture_output=True)
-        assert cluster.set_shards({"shards": 2})
+        # One core trains the placement of 400,000 rows, which takes 30 to 60 s.
+        assert cluster.set_shards({"shards": 2}, timeout_seconds=180)
         command += ["--search-rate", "3000", "--write-rate", "100", "--duration", "10"]
         bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         assert any("measurement started" in line for line in bench.stderr or ())

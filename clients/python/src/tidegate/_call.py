@@ -6,7 +6,6 @@ have applied, no error that implies "not applied" is raised.
 
 import math
 import random
-import re
 from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
@@ -25,6 +24,7 @@ from tidegate._errors import (
 from tidegate._routing import Member, find_leader
 from tidegate._task import Context, Done
 from tidegate._token import get_token_timestamp
+from tidegate._upload import MAX_REPORT_GAP_SECONDS
 
 MAX_REQUEST_BYTES = 32 << 20
 _RESPONSE_GRACE_SECONDS = 0.1
@@ -32,17 +32,12 @@ _FAILOVER_CHECK_INTERVAL_SECONDS = 0.05
 _INITIAL_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 0.32
 _MAX_CONCURRENT_ATTEMPTS = 3
-_MAX_DOWNLOAD_STALL_SECONDS = 1.0
+_MAX_TRANSFER_STALL_SECONDS = 1.0
 _MIN_RATE_SAMPLE_SECONDS = 0.05
 """A younger download's rate may be that of an initial burst, so it is not compared."""
 _NEWEST_TIMESTAMP = 2**64 - 1
 _MAX_ID_GROWTH_BYTES = 9
 """A retry has another frame id, which takes 1 to 10 bytes."""
-_TYPED_OPERAND = re.compile(
-    rb'"[0-9a-f]{32}"|"[0-9A-Fa-f-]{36}"|"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d'
-    rb"|[:,\[](-9\d{18}|-?\d{20}|-?[\d.]+e\+?\d\d)"
-)
-"""Matches at least every UUID, date-time and integer beyond 64 bits in the JSON of a filter."""
 _NODE_LOCAL_CODES = RETRYABLE_CODES | {
     ErrorCode.INVALID_TOKEN,
     ErrorCode.PERMISSION_DENIED,
@@ -54,6 +49,48 @@ _uncertain_request_ids: deque[str] = deque(maxlen=100_000)
 """The latest writes for which any client of this process raised `OUTCOME_UNKNOWN`."""
 
 T = TypeVar("T")
+
+
+def _has_text(request: messages.Request) -> bool:
+    if request.HasField("batch_search"):
+        return any(search.HasField("text") for search in request.batch_search.searches)
+    return request.search.HasField("text")
+
+
+def _is_vector_search(request: messages.Request) -> bool:
+    """Return whether an index node answers `request` itself, without passing it to a log node."""
+    return request.WhichOneof("body") in ("search", "batch_search") and not _has_text(request)
+
+
+def _is_version_4_search(search: messages.SearchRequest | messages.Query) -> bool:
+    return (
+        search.HasField("text")
+        or search.group_by != ""
+        or search.HasField("group_size")
+        or search.HasField("attribute_names")
+    )
+
+
+def _get_required_version(request: messages.Request) -> int:
+    """Return the cluster version below which a node would ignore a field of `request`."""
+    match kind := request.WhichOneof("body"):
+        case "search":
+            requires_version_4 = _is_version_4_search(request.search)
+        case "batch_search":
+            requires_version_4 = any(map(_is_version_4_search, request.batch_search.searches))
+        case "get" | "scan":
+            read = getattr(request, kind)
+            requires_version_4 = any(map(read.HasField, ("include_attributes", "attribute_names")))
+        case "write":
+            requires_version_4 = any(condition.collection for condition in request.write.conditions)
+        case _:
+            requires_version_4 = bool(
+                kind in ("update_collection", "set_alias", "delete_alias")
+                or kind in ("create_key", "delete_key", "list_keys")
+                or request.create_collection.text_attributes
+                or request.create_collection.vector_type not in ("", "float32")
+            )
+    return 4 if requires_version_4 else 3
 
 
 class Call(Generic[T]):
@@ -81,12 +118,11 @@ class Call(Generic[T]):
         self._node_id = node_id
         self._parse_response = parse_response
         self._is_id_generated = is_id_generated
-        self._needs_version_2 = False
         self._is_size_checked = False
         self._timeout_ms = options.timeout_ms
         self._is_read = isinstance(options, messages.ReadOptions)
-        is_search = frame.requests[0].WhichOneof("body") in ("search", "batch_search")
-        self._prefers_index_node = is_search and node_id is None
+        self._prefers_index_node = node_id is None and _is_vector_search(frame.requests[0])
+        self._shard: int | None = None
         self._minimum: int | None = None
         self._started_at: float | None = None
         self._deadline = 0.0
@@ -149,11 +185,9 @@ class Call(Generic[T]):
         context.cluster.record_request()
         self._deadline = now + self._timeout_ms / 1000
         self._options.token = context.token.token
-        write = self._frame.requests[0].write
-        # Release 0.1.0 ignores `delete_if`, and compares typed operands unlike upgraded nodes.
-        self._needs_version_2 = write.HasField("delete_if") or bool(
-            _TYPED_OPERAND.search(write.delete_filter)
-        )
+        if self._prefers_index_node and self._frame.requests[0].HasField("search"):
+            search = self._frame.requests[0].search
+            self._shard = context.cluster.find_shard(search.collection, search.vector, now)
         if isinstance(self._options, messages.ReadOptions):
             is_strong = self._options.consistency == messages.CONSISTENCY_STRONG
             self._minimum = (
@@ -170,10 +204,30 @@ class Call(Generic[T]):
             return TidegateError(ErrorCode.UNAVAILABLE, message)
         return error
 
+    def _get_stall_limit(self) -> float:
+        """If a node pauses during a transfer, the next attempt still has most of the timeout."""
+        return min(self._timeout_ms / 1000 / 4, _MAX_TRANSFER_STALL_SECONDS)
+
+    def _has_timely_upload(self, now: float) -> bool:
+        """Return whether a slow upload leaves a tenth of the timeout for the commit."""
+        available_seconds = self._deadline - now - self._timeout_ms / 1000 / 10
+        return any(
+            member.connection.upload.has_report_within(self._get_stall_limit(), now)
+            and member.connection.estimate_upload_seconds(id) < available_seconds
+            for id, member in self._attempts.items()
+        )
+
+    def _is_equally_congested(self, member: Member, now: float) -> bool:
+        """Return whether `member` is as busy with a slow upload as a pending attempt's node is."""
+
+        def is_uploading(member: Member) -> bool:
+            return member.connection.upload.has_report_within(MAX_REPORT_GAP_SECONDS, now)
+
+        return is_uploading(member) and any(map(is_uploading, self._attempts.values()))
+
     def _keep_fastest_download(self, now: float) -> bool:
         """Cancel duplicate downloads. Return whether one will end before the deadline."""
-        # If the node has paused, a hedge still has most of the timeout.
-        stall_limit = min(self._timeout_ms / 1000 / 4, _MAX_DOWNLOAD_STALL_SECONDS)
+        stall_limit = self._get_stall_limit()
         downloads = [
             download
             for id, member in self._attempts.items()
@@ -196,10 +250,14 @@ class Call(Generic[T]):
         cluster, pending = context.cluster, list(self._attempts.values())
         if not self._is_read:
             self._tried_members = pending
-        if pending and not self._is_read and not cluster.should_fail_over(pending, now):
-            return None
+            if pending and not cluster.should_fail_over(pending, now):
+                return None
+            if self._has_timely_upload(now):
+                return None
         tried = self._tried_members
-        member = cluster.select_index_node(tried, now) if self._prefers_index_node else None
+        member = None
+        if self._prefers_index_node:
+            member = cluster.select_index_node(self._shard, tried, now)
         member = member or cluster.select_member(self._minimum, self._node_id, tried, now)
         if member is not None and not self._can_add_attempt(context, member, now):
             member = None
@@ -216,6 +274,8 @@ class Call(Generic[T]):
     def _can_add_attempt(self, context: Context, member: Member, now: float) -> bool:
         """Apply `_MAX_CONCURRENT_ATTEMPTS`, unless that leaves the request on paused nodes."""
         pending = self._attempts.values()
+        if not self._is_read and self._is_equally_congested(member, now):
+            return False
         if len(pending) < _MAX_CONCURRENT_ATTEMPTS:
             return True
         if not self._is_read and member is find_leader(context.cluster.members, now):
@@ -262,8 +322,8 @@ class Call(Generic[T]):
                 id,
                 frame,
                 receive_outcome,
-                needs_version_2=self._needs_version_2,
                 is_write=not self._is_read,
+                required_version=_get_required_version(self._frame.requests[0]),
             )
         self._next_attempt_time = now + self._get_check_delay(context)
 
@@ -320,7 +380,9 @@ class Call(Generic[T]):
         is_unknown = error.code == ErrorCode.OUTCOME_UNKNOWN
         if isinstance(self._options, messages.ReadOptions):
             return TidegateError(ErrorCode.UNAVAILABLE, error.message) if is_unknown else error
-        is_node_local |= error.code in _NODE_LOCAL_CODES
+        # A refusal by the key's scope has a watermark, because the log decided it for all copies.
+        is_logged = error.code == ErrorCode.PERMISSION_DENIED and error.watermark is not None
+        is_node_local |= error.code in _NODE_LOCAL_CODES and not is_logged
         request_id = self._options.request_id
         if (
             is_node_local

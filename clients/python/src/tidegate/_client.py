@@ -7,7 +7,7 @@ from typing import Self
 
 from tidegate._cluster import Cluster
 from tidegate._errors import create_argument_error
-from tidegate._session import AsyncSession, Session
+from tidegate._session import AsyncSession, Session, Tokens
 from tidegate._stream import Credentials
 from tidegate._token import TokenCell
 
@@ -56,13 +56,13 @@ class Client:
         url_list = [url.strip() for url in urls.split(",")] if isinstance(urls, str) else urls
         self._cluster = Cluster(url_list, credentials, zone, discover_members)
 
-    def create_session(self, token: str | None = None) -> Session:
-        """Return a session that continues from `token`, the result of `Session.get_token`."""
+    def create_session(self, token: Tokens = None) -> Session:
+        """Return a session that continues from a result of `Session.get_token`, or a list."""
         session = Session(self._cluster, TokenCell())
         session.merge_token(token)
         return session
 
-    def create_async_session(self, token: str | None = None) -> AsyncSession:
+    def create_async_session(self, token: Tokens = None) -> AsyncSession:
         """Return an asyncio session that continues from `token`."""
         return self.create_session(token).to_async()
 

@@ -1,10 +1,9 @@
 """The client's view of the cluster. Requests drive all updates, so an idle client sends nothing."""
 
 import itertools
-import random
 import threading
 import weakref
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
@@ -12,13 +11,13 @@ from tidegate._binding import ClusterBinding
 from tidegate._connection import Connection, Outcome
 from tidegate._errors import ACCESS_CODES, TidegateError, create_argument_error
 from tidegate._fork import register_child_handler, reset_if_forked
+from tidegate._index_nodes import IndexNodes
+from tidegate._placement import Placement
 from tidegate._routing import Member
 from tidegate._stream import Credentials
 
 _DISCOVERY_INTERVAL_SECONDS = 5.0
 _DISCOVERY_RETRY_INTERVAL_SECONDS = 0.25
-_INDEX_NODE_COUNT = 3
-"""Fewer than in the Rust client, because each connection has its own threads."""
 _MIN_PING_INTERVAL_SECONDS = 0.02
 _MAX_PING_INTERVAL_SECONDS = 1.0
 _REQUESTS_PER_PING = 8
@@ -64,7 +63,8 @@ class Cluster:
         self._reset_state()
 
     def _reset_state(self) -> None:
-        self._index_nodes: list[Member] = []
+        self._index_nodes = IndexNodes()
+        self._write_target: Member | None = None
         self._lock = threading.Lock()
         self._has_discovered_members = False
         self._request_count = 0
@@ -78,7 +78,7 @@ class Cluster:
         reset_if_forked()
         with self._lock:
             self._is_closed = True
-        for member in self.members + self._index_nodes:
+        for member in self.members + self._index_nodes.members:
             member.connection.close()
 
     def record_request(self) -> None:
@@ -121,13 +121,43 @@ class Cluster:
             return None
         if minimum is not None:
             return routing.select_for_read(allowed, minimum, self._zone, now)
-        leader = routing.find_leader(self.members, now)
-        return leader if leader in allowed else routing.select_fallback(allowed, now)
+        targets = (self._update_write_target(now), routing.find_leader(self.members, now))
+        target = next((member for member in targets if member in allowed), None)
+        return target or routing.select_fallback(allowed, now)
 
-    def select_index_node(self, excluded: Collection[Member], now: float) -> Member | None:
-        """Select the coordinator of a search, if the cluster is sharded and one is ready."""
+    def _update_write_target(self, now: float) -> Member | None:
+        target = routing.select_for_write(self.members, self._write_target, self._zone, now)
+        self._write_target = target
+        return target
+
+    def find_shard(self, collection: str, vector: bytes, now: float) -> int | None:
+        """Count a search, and return its likeliest shard if that is known."""
+        with self._lock:
+            if self._index_nodes.record_search(collection, now) and not self._is_closed:
+                body = messages.GetPlacementRequest(collection=collection)
+                request = messages.Request(get_placement=body)
+                self._send_request(request, lambda o: self._set_placement(collection, o), now)
+        return self._index_nodes.find_shard(collection, vector)
+
+    def _set_placement(self, collection: str, outcome: Outcome) -> None:
+        if isinstance(outcome, TidegateError) or not outcome.HasField("get_placement"):
+            return
+        response = outcome.get_placement
+        data = response.neighborhoods
+        placement = Placement(data, response.shard_count) if data else None
+        with self._lock:
+            self._index_nodes.record_placement(collection, response.layout, placement)
+            self._next_discovery_time = 0.0
+
+    def select_index_node(
+        self, shard: int | None, excluded: Collection[Member], now: float
+    ) -> Member | None:
+        """Select the coordinator of a search of `shard`, if an index node is ready."""
         self.maintain_members(now)
-        return routing.select_index_node([m for m in self._index_nodes if m not in excluded], now)
+        for members in (self._index_nodes.list_copies(shard), self._index_nodes.members):
+            if member := routing.select_index_node([m for m in members if m not in excluded], now):
+                return member
+        return None
 
     def is_key_refused(self) -> bool:
         """Return whether the cluster refuses the API key. One refusal may be another cluster's."""
@@ -142,7 +172,7 @@ class Cluster:
         """Return whether a write that is pending on some members should also be sent elsewhere."""
         self.maintain_members(now)
         if leader := routing.find_leader(self.members, now):
-            return leader not in pending
+            return leader not in pending and self._update_write_target(now) not in pending
         return not any(member.is_reachable(now) for member in pending)
 
     def maintain_members(self, now: float) -> None:
@@ -157,11 +187,12 @@ class Cluster:
             if (cluster_id := self._find_successor_cluster()) is not None:
                 self._binding.cluster_id = cluster_id
             is_leader_silent = routing.is_leader_silent(self.members, now)
-            for member in self.members + self._index_nodes:
+            for member in self.members + self._index_nodes.members:
                 self._ping_member_if_due(member, now, is_leader_silent)
             if now >= self._next_discovery_time and not self._is_closed:
                 self._next_discovery_time = now + _DISCOVERY_RETRY_INTERVAL_SECONDS
-                self._request_members(now)
+                request = messages.Request(status=messages.StatusRequest())
+                self._send_request(request, lambda outcome: self._set_members(outcome, now), now)
 
     def _find_successor_cluster(self) -> int | None:
         """Return the cluster that answers at a seed and at every member's URL, as after a restore.
@@ -193,12 +224,15 @@ class Cluster:
             member.pinged_at, member.request_count_at_ping = now, self._request_count
             connection.send_ping()
 
-    def _request_members(self, now: float) -> None:
-        id = next(self.request_ids)
-        request = messages.Request(id=id, status=messages.StatusRequest())
+    def _send_request(
+        self, request: messages.Request, callback: Callable[[Outcome], None], now: float
+    ) -> None:
+        """Send `request` once to a member. The caller holds the lock."""
+        request.id = next(self.request_ids)
         frame = messages.RequestFrame(requests=[request]).SerializeToString()
-        connection = routing.select_fallback(self.members, now).connection
-        connection.send_request(id, frame, lambda outcome: self._set_members(outcome, now))
+        routing.select_fallback(self.members, now).connection.send_request(
+            request.id, frame, callback
+        )
 
     def _set_members(self, outcome: Outcome, requested_at: float) -> None:
         """Apply a status. A connected seed takes precedence over the same node's advertised URL."""
@@ -237,21 +271,13 @@ class Cluster:
                 members += others.values()
                 others = {}
             self.members, self._has_discovered_members = members, True
-            removed = [*others.values(), *self._replace_index_nodes(outcome.status)]
+            removed = list(others.values())
+            if self._is_discovering:
+                removed += self._index_nodes.update_members(
+                    outcome.status, self._create_member, requested_at
+                )
         for member in removed:
             member.connection.close()
-
-    def _replace_index_nodes(self, status: messages.StatusResponse) -> list[Member]:
-        """Keep the index nodes that are still ready, add random others, and return the rest."""
-        if not self._is_discovering:
-            return []
-        ready_urls = {node.url for node in status.index_nodes if node.is_ready}
-        kept = [m for m in self._index_nodes if m.connection.url in ready_urls]
-        removed = [m for m in self._index_nodes if m not in kept]
-        unused_urls = list(ready_urls - {m.connection.url for m in kept})
-        new_urls = random.sample(unused_urls, min(_INDEX_NODE_COUNT - len(kept), len(unused_urls)))
-        self._index_nodes = kept + list(map(self._create_member, new_urls))
-        return removed
 
     def _create_connection(self, url: str) -> Connection:
         connection = Connection(url, self._credentials, self._binding)

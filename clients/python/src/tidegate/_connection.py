@@ -10,7 +10,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import TypeAlias
 from urllib.parse import urlsplit
 
@@ -19,35 +18,13 @@ from tidegate._binding import ClusterBinding
 from tidegate._download import Download, find_incomplete_response
 from tidegate._errors import ErrorCode, TidegateError, convert_error, create_argument_error
 from tidegate._stream import Credentials, Stream, StreamError
+from tidegate._upload import Upload
 
 _MAX_FRAME_BYTES = 256 << 10
 _ABANDONED_DOWNLOAD_SECONDS = 0.1
 """A response that nobody awaits may occupy the link for this long."""
-_STATUS_FRAME = messages.RequestFrame(requests=[{"status": {}}]).SerializeToString()
 
 Outcome: TypeAlias = messages.Response | TidegateError
-
-
-@dataclass
-class _Peer:
-    """What the frames of one stream have shown about its node."""
-
-    cluster_id: int | None = None
-    max_cluster_version: int | None = None
-    """`None` until it is known. Before release 0.3, the cluster's version in the node's status."""
-    is_status_due: bool = False
-    frame_count: int = 0
-
-    def record_frame(self, frame: messages.ResponseFrame) -> None:
-        if frame.state.max_cluster_version:
-            self.max_cluster_version = frame.state.max_cluster_version
-            self.cluster_id = frame.state.cluster_id if frame.state.HasField("cluster_id") else None
-            return
-        for status in (item.status for item in frame.responses if item.HasField("status")):
-            self.max_cluster_version = status.cluster_version or 1
-            self.cluster_id = int(status.cluster_id, 16) if status.cluster_id else self.cluster_id
-        self.frame_count += 1
-        self.is_status_due |= self.frame_count == 1 and self.max_cluster_version is None
 
 
 class Connection:
@@ -60,6 +37,7 @@ class Connection:
         foreign_cluster_id: The other cluster that the last attempt to connect has found at `url`.
         connect_error: Why the last attempt to connect failed, or `None` if it succeeded.
         download: The large response that is arriving.
+        upload: The progress of the requests on the current stream.
     """
 
     def __init__(
@@ -77,14 +55,16 @@ class Connection:
         self.foreign_cluster_id: int | None = None
         self.connect_error: TidegateError | None = None
         self.download: Download | None = None
+        self.upload = Upload()
         self._credentials = credentials
         self._binding = binding or ClusterBinding()
-        self._peer = _Peer()
+        self._peer_cluster_id: int | None = None
         self._lock = threading.Lock()
         self._queue: deque[tuple[int, bytes]] = deque()
         self._callbacks: dict[int, Callable[[Outcome], None]] = {}
-        self._version_2_ids: set[int] = set()
         self._write_ids: set[int] = set()
+        self._required_versions: dict[int, int] = {}
+        """By id, for the requests that were queued before `state` arrived."""
         self._stream: Stream | None = None
         self._is_closed = False
 
@@ -94,21 +74,21 @@ class Connection:
         frame: bytes,
         callback: Callable[[Outcome], None],
         *,
-        needs_version_2: bool = False,
         is_write: bool = False,
+        required_version: int = 0,
     ) -> None:
         """Enqueue an encoded frame with the one request `id`. Any thread may run `callback`."""
         with self._lock:
             if self._is_closed:
                 message = f"the connection to {self.url} is closed"
                 error = TidegateError(ErrorCode.UNAVAILABLE, message)
-            elif needs_version_2 and self.state and self._peer.max_cluster_version == 1:
-                error = self._create_version_error()
+            elif self.state and required_version > self.state.max_cluster_version:
+                error = self._create_version_error(required_version, self.state)
             elif (start_error := self._start_stream()) is not None:
                 error = start_error
             else:
-                if needs_version_2:
-                    self._version_2_ids.add(id)
+                if self.state is None:
+                    self._required_versions[id] = required_version
                 if is_write:
                     self._write_ids.add(id)
                 self._callbacks[id] = callback
@@ -130,7 +110,14 @@ class Connection:
         with self._lock:
             self._callbacks.pop(id, None)
             self._write_ids.discard(id)
+            self._required_versions.pop(id, None)
             self._queue = deque(entry for entry in self._queue if entry[0] != id)
+
+    def estimate_upload_seconds(self, id: int) -> float:
+        """Return the time until the request `id` has arrived, at the rate of the last upload."""
+        with self._lock:
+            unsent_bytes = sum(len(frame) for other_id, frame in self._queue if other_id <= id)
+        return self.upload.estimate_remaining_seconds(unsent_bytes)
 
     def count_pending_requests(self) -> int:
         """Return the number of requests that await a response."""
@@ -166,6 +153,13 @@ class Connection:
     def _create_connect_error(self, cause: str) -> TidegateError:
         return TidegateError(ErrorCode.UNAVAILABLE, f"cannot connect to {self.url}: {cause}")
 
+    def _create_version_error(self, required: int, state: messages.NodeState) -> TidegateError:
+        return TidegateError(
+            ErrorCode.FAILED_PRECONDITION,
+            f"the request requires cluster version {required}, but {self.url} supports only "
+            f"version {state.max_cluster_version}; upgrade the cluster",
+        )
+
     def _enqueue_frame(self, id: int, frame: bytes) -> None:
         self._queue.append((id, frame))
         if len(self._queue) == 1 and self._stream is not None:
@@ -174,13 +168,10 @@ class Connection:
     def _take_frame(self) -> bytes | None:
         """Dequeue the next requests, once the node has answered."""
         with self._lock:
-            if self._peer.is_status_due:
-                self._peer.is_status_due = False
-                return _STATUS_FRAME
             if not self._queue or self.state is None:
                 return None
             # The binding may have changed since the last frame.
-            self._binding.check_node(self._peer.cluster_id)
+            self._binding.check_node(self._peer_cluster_id)
             # Concatenated protobuf messages decode as one, with their requests joined.
             frames = [self._queue.popleft()[1]]
             byte_count = len(frames[0])
@@ -189,6 +180,7 @@ class Connection:
                 byte_count += len(frames[-1])
             if self.unanswered_since is None:
                 self.unanswered_since = time.monotonic()
+            self.upload.record_frame(byte_count)
         return b"".join(frames)
 
     def _run_stream(self, stream: Stream) -> None:
@@ -196,8 +188,12 @@ class Connection:
         try:
             for message in stream.exchange_messages(self._take_frame, self._record_partial_frame):
                 frame = messages.ResponseFrame.FromString(message)
-                if self._identify_node(frame):
-                    self._dispatch_frame(frame)
+                if frame.HasField("received_bytes"):
+                    # It is no answer, because other requests should avoid this connection.
+                    self.upload.record_report(frame.received_bytes, time.monotonic())
+                    continue
+                self._identify_node(frame.state)
+                self._dispatch_frame(frame)
         except StreamError as error:
             cause = str(error)
             # Once the node has accepted the stream, its status concerns a frame that was sent.
@@ -220,14 +216,14 @@ class Connection:
         if is_abandoned and now - started_at >= _ABANDONED_DOWNLOAD_SECONDS:
             raise StreamError("the client stopped the download of an abandoned response")
 
-    def _identify_node(self, frame: messages.ResponseFrame) -> bool:
-        """Return whether the node is known by now. Raise `StreamError` if it must not be used."""
-        self._peer.record_frame(frame)
-        if self._peer.max_cluster_version is None:
-            return False
-        self._binding.record_report(self.url, self._peer.cluster_id)
-        self._binding.check_node(self._peer.cluster_id)
-        return True
+    def _identify_node(self, state: messages.NodeState) -> None:
+        """Raise `StreamError` if the node must not be used."""
+        if not state.max_cluster_version:
+            # It would ignore fields of a write, or give them another meaning.
+            raise StreamError("the node's release is before 0.3.0; upgrade the cluster")
+        self._peer_cluster_id = state.cluster_id if state.HasField("cluster_id") else None
+        self._binding.record_report(self.url, self._peer_cluster_id)
+        self._binding.check_node(self._peer_cluster_id)
 
     def _dispatch_frame(self, frame: messages.ResponseFrame) -> None:
         with self._lock:
@@ -235,22 +231,16 @@ class Connection:
             self.state, self.foreign_cluster_id = frame.state, None
             self.connect_error, self.download = None, None
             outcomes: list[tuple[int, Outcome]] = [(item.id, item) for item in frame.responses]
-            if self._version_2_ids and self._peer.max_cluster_version == 1:
-                self._queue = deque(e for e in self._queue if e[0] not in self._version_2_ids)
-                outcomes += [(id, self._create_version_error()) for id in self._version_2_ids]
-            self._version_2_ids.clear()
+            while self._required_versions:
+                id, version = self._required_versions.popitem()
+                if version > frame.state.max_cluster_version:
+                    self._queue = deque(entry for entry in self._queue if entry[0] != id)
+                    outcomes.append((id, self._create_version_error(version, frame.state)))
             self._write_ids.difference_update(id for id, _ in outcomes)
             answers = [(self._callbacks.pop(id, None), outcome) for id, outcome in outcomes]
         for callback, response in answers:
             if callback is not None:
                 callback(response)
-
-    def _create_version_error(self) -> TidegateError:
-        return TidegateError(
-            ErrorCode.FAILED_PRECONDITION,
-            "a delete with both ids and filter, or by a UUID, a date-time or a large number, "
-            f"needs cluster version 2, but {self.url} is at version 1; the request was not sent",
-        )
 
     def _fail_requests(self, cause: str, refusal: messages.Error | None) -> None:
         def create_unsent_error() -> TidegateError:
@@ -260,13 +250,13 @@ class Connection:
             unsent_ids = {id for id, _ in self._queue}
             callbacks, self._callbacks = self._callbacks, {}
             self._queue.clear()
-            self._version_2_ids.clear()
             self._write_ids.clear()
-            self.download = None
+            self._required_versions.clear()
+            self.download, self.upload = None, Upload()
             if self.state is None:
                 self.connect_error = create_unsent_error()
-            self.foreign_cluster_id = self._peer.cluster_id if self.state is None else None
-            self._peer = _Peer()
+            self.foreign_cluster_id = self._peer_cluster_id if self.state is None else None
+            self._peer_cluster_id = None
             self._stream, self.state, self.unanswered_since = None, None, None
         for id, callback in callbacks.items():
             if id not in unsent_ids:

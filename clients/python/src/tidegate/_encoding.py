@@ -86,6 +86,15 @@ def convert_ids(name: str, ids: Iterable[RowId]) -> list[str]:
     return list(map(str, values))
 
 
+def convert_strings(name: str, strings: Iterable[str]) -> list[str]:
+    """Return `strings` as a list. A single string is refused."""
+    if isinstance(strings, Iterable) and not isinstance(strings, str):
+        values = list(strings)
+        if all(isinstance(value, str) for value in values):
+            return values
+    raise create_argument_error(f"{name} must be a sequence of strings, got {strings!r:.80}")
+
+
 def convert_rows(
     ids: Iterable[RowId], vectors: ArrayLike, attributes: Sequence[Attributes | None] | None
 ) -> tuple[list[str], NDArray[Any], Sequence[Attributes | None]]:
@@ -176,4 +185,12 @@ def decode_rows(rows: Iterable[messages.Row]) -> list[Row]:
 
 def decode_collection(message: messages.Collection) -> Collection:
     """Return the settings in a response."""
-    return Collection(message.name, message.dimension, message.metric, message.index)
+    return Collection(
+        message.name,
+        message.dimension,
+        message.metric,
+        message.index,
+        tuple(message.text_attributes),
+        "float16" if message.vector_type == "float16" else "float32",
+        tuple(message.aliases),
+    )

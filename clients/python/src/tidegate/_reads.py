@@ -1,6 +1,7 @@
 """The operations that pass through the gate. Each function returns the task of one request."""
 
 from collections.abc import Callable, Iterable
+from itertools import zip_longest
 from typing import TypeVar, Unpack
 
 from numpy.typing import ArrayLike
@@ -8,6 +9,7 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
+from tidegate._errors import create_argument_error
 from tidegate._json import encode_filter
 from tidegate._types import (
     BatchSearchResult,
@@ -45,13 +47,47 @@ def _set_query_fields(
     k: int,
     filter_text: bytes,
     exact: bool,
-    include_attributes: bool,
     score_threshold: float | None,
+    group_by: str | None,
+    group_size: int | None,
 ) -> None:
     query.k, query.filter = encoding.convert_unsigned("k", k), filter_text
-    query.exact, query.include_attributes = exact, include_attributes
+    query.exact = exact
+    if group_by is not None:
+        if not (isinstance(group_by, str) and group_by):
+            raise create_argument_error(f"group_by must be a name, got {group_by!r:.80}")
+        query.group_by = group_by
+    if group_size is not None:
+        query.group_size = encoding.convert_unsigned("group_size", group_size)
     if score_threshold is not None:
         query.score_threshold = score_threshold
+
+
+def _convert_attribute_names(include_attributes: bool | Iterable[str]) -> list[str] | None:
+    """Return the names of the attributes to include, or `None` for all."""
+    if isinstance(include_attributes, Iterable):
+        return encoding.convert_strings("include_attributes", include_attributes)
+    return None if include_attributes else []
+
+
+def _set_attribute_names(
+    read: messages.SearchRequest | messages.Query | messages.GetRequest | messages.ScanRequest,
+    names: list[str] | None,
+) -> None:
+    if names:
+        read.attribute_names.names.extend(names)
+    elif names is not None:
+        read.include_attributes = False
+
+
+def _set_text(
+    query: messages.SearchRequest | messages.Query, text: str | None, weight: float | None
+) -> None:
+    if text is None and weight is None:
+        return
+    if not isinstance(text, str):
+        raise create_argument_error(f"text must be a string, got {text!r:.80}")
+    query.text.CopyFrom(messages.TextQuery(query=text, weight=weight))
 
 
 def search(
@@ -60,10 +96,14 @@ def search(
     k: int = 10,
     *,
     id: RowId | None = None,
+    text: str | None = None,
+    text_weight: float | None = None,
     filter: Filter | None = None,
     exact: bool = False,
-    include_attributes: bool = True,
+    include_attributes: bool | Iterable[str] = True,
     score_threshold: float | None = None,
+    group_by: str | None = None,
+    group_size: int | None = None,
     **options: Unpack[ReadOptions],
 ) -> Call[SearchResult]:
     """Return the `k` rows nearest to `vector`, or to the stored row `id` without that row.
@@ -73,10 +113,15 @@ def search(
         vector: The query.
         k: From 1 to 1,000.
         id: The row whose vector is the query, instead of `vector`.
+        text: Words to look for in the collection's `text_attributes`. Rows are ranked by BM25, or
+            with `vector` or `id` by both.
+        text_weight: The text's share of that fused score, from 0 to 1.
         filter: Restricts the rows by their attributes.
         exact: Whether to scan all matching rows instead of using the approximate index.
-        include_attributes: Whether the hits carry their attributes.
+        include_attributes: Whether the hits carry their attributes, or the names of those to carry.
         score_threshold: The minimum score or, under l2, the maximum distance.
+        group_by: An attribute. `k` then counts its values, and a row without it is its own group.
+        group_size: The most hits for each value. The default is 1.
         options: See `ReadOptions`.
     """
     frame = messages.RequestFrame()
@@ -89,7 +134,9 @@ def search(
     if id is not None:
         [request.id] = encoding.convert_ids("id", [id])
     filter_text = encode_filter("filter", filter)
-    _set_query_fields(request, k, filter_text, exact, include_attributes, score_threshold)
+    _set_text(request, text, text_weight)
+    _set_query_fields(request, k, filter_text, exact, score_threshold, group_by, group_size)
+    _set_attribute_names(request, _convert_attribute_names(include_attributes))
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> SearchResult:
         return SearchResult(watermark, node_id, encoding.decode_hits(response.search.hits))
@@ -97,25 +144,47 @@ def search(
     return _create_call(frame, request.options, options, create_result)
 
 
+def _pair_queries(
+    vectors: ArrayLike | None, texts: Iterable[str] | None
+) -> Iterable[tuple[bytes | None, str | None]]:
+    """Return the encoded vector and the text of each search of a batch."""
+    if vectors is None and texts is None:
+        raise create_argument_error("search_batch needs vectors, texts or both")
+    text_list = [] if texts is None else encoding.convert_strings("texts", texts)
+    if vectors is None:
+        return [(None, text) for text in text_list]
+    encoded = list(encoding.encode_vectors(encoding.convert_array("vectors", vectors, 2)))
+    if texts is not None and len(text_list) != len(encoded):
+        raise create_argument_error(f"got {len(encoded)} vectors and {len(text_list)} texts")
+    return zip_longest(encoded, text_list)
+
+
 def search_batch(
     collection: str,
-    vectors: ArrayLike,
+    vectors: ArrayLike | None = None,
     k: int = 10,
     *,
+    texts: Iterable[str] | None = None,
+    text_weight: float | None = None,
     filter: Filter | None = None,
     exact: bool = False,
-    include_attributes: bool = True,
+    include_attributes: bool | Iterable[str] = True,
     score_threshold: float | None = None,
+    group_by: str | None = None,
+    group_size: int | None = None,
     **options: Unpack[ReadOptions],
 ) -> Call[BatchSearchResult]:
-    """Run `search` for each of up to 256 `vectors`, all at one watermark."""
+    """Run `search` for up to 256 `vectors`, `texts` or pairs of them, all at one watermark."""
     frame = messages.RequestFrame()
     request = frame.requests.add().batch_search
     request.collection = collection
     filter_text = encode_filter("filter", filter)
-    for vector in encoding.encode_vectors(encoding.convert_array("vectors", vectors, 2)):
+    attribute_names = _convert_attribute_names(include_attributes)
+    for vector, text in _pair_queries(vectors, texts):
         query = request.searches.add(vector=vector)
-        _set_query_fields(query, k, filter_text, exact, include_attributes, score_threshold)
+        _set_text(query, text, text_weight)
+        _set_query_fields(query, k, filter_text, exact, score_threshold, group_by, group_size)
+        _set_attribute_names(query, attribute_names)
 
     def create_result(
         response: messages.Response, watermark: int, node_id: str
@@ -126,12 +195,19 @@ def search_batch(
     return _create_call(frame, request.options, options, create_result)
 
 
-def get(collection: str, ids: Iterable[RowId], **options: Unpack[ReadOptions]) -> Call[GetResult]:
+def get(
+    collection: str,
+    ids: Iterable[RowId],
+    *,
+    include_attributes: bool | Iterable[str] = True,
+    **options: Unpack[ReadOptions],
+) -> Call[GetResult]:
     """Return up to 10,000 rows by id, leaving out absent ones."""
     frame = messages.RequestFrame()
     request = frame.requests.add().get
     request.collection = collection
     request.ids.extend(encoding.convert_ids("ids", ids))
+    _set_attribute_names(request, _convert_attribute_names(include_attributes))
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> GetResult:
         return GetResult(watermark, node_id, encoding.decode_rows(response.get.rows))
@@ -160,6 +236,7 @@ def scan(
     limit: int = 100,
     cursor: str | None = None,
     include_vectors: bool = True,
+    include_attributes: bool | Iterable[str] = True,
     **options: Unpack[ReadOptions],
 ) -> Call[ScanResult]:
     """Return one page of up to `limit` matching rows. Pass its `next_cursor` to get the next."""
@@ -168,6 +245,7 @@ def scan(
     request.collection, request.filter = collection, encode_filter("filter", filter)
     request.limit, request.cursor = encoding.convert_unsigned("limit", limit), cursor or ""
     request.include_vectors = include_vectors
+    _set_attribute_names(request, _convert_attribute_names(include_attributes))
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> ScanResult:
         page = response.scan

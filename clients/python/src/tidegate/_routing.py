@@ -23,6 +23,10 @@ _ZONE_LOAD_TOLERANCE = 1.05
 _MIN_BALANCED_READS_PER_SECOND = 500
 _SPILL_GAIN = 5
 """The fraction of reads that leave the zone, per unit of relative excess load."""
+_MIN_BATCHED_WRITES_PER_SECOND = 4000
+"""In a cluster with more, a Python client is one of many, and sends its writes to a follower."""
+_BATCHING_HYSTERESIS = 2
+_FOLLOWER_RESPONSE_TIMEOUT_SECONDS = 0.1
 
 
 @dataclass(eq=False)
@@ -78,6 +82,32 @@ def find_leader(members: Sequence[Member], now: float) -> Member | None:
         return None
     leader_id = max(states, key=lambda state: state.watermark).leader_id
     return next((m for m in members if m.node_id == leader_id and m.is_reachable(now)), None)
+
+
+def select_for_write(
+    members: Sequence[Member], previous: Member | None, zone: str | None, now: float
+) -> Member | None:
+    """Return the leader or, in a busy cluster, a follower that batches the writes of its clients.
+
+    `previous` is the last result, which stays while it is suitable.
+    """
+    leader = find_leader(members, now)
+    if leader is None or (leader_state := leader.connection.state) is None:
+        return None
+    factor = 1 if previous in (None, leader) else _BATCHING_HYSTERESIS
+    if factor * leader_state.cluster_writes_per_second < _MIN_BATCHED_WRITES_PER_SECOND:
+        return leader
+    followers = [
+        member
+        for member in members
+        if member is not leader
+        and (state := member.get_state(now, _FOLLOWER_RESPONSE_TIMEOUT_SECONDS))
+        and state.is_ready
+        and state.leader_id == leader.node_id
+    ]
+    return max(
+        followers, key=lambda m: (m is previous, m.zone == zone, random.random()), default=leader
+    )
 
 
 def select_fallback(members: Sequence[Member], now: float) -> Member:

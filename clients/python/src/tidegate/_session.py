@@ -2,18 +2,22 @@
 
 import functools
 import inspect
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar, get_args
 
+from tidegate import _keys as keys
 from tidegate import _reads as reads
 from tidegate import _writes as writes
 from tidegate._bulk_load import bulk_load
 from tidegate._cluster import Cluster
 from tidegate._task import Task, run_task, run_task_async
-from tidegate._token import TokenCell
+from tidegate._token import TokenCell, merge_tokens
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+Tokens = str | Iterable[str | None] | None
+"""One token, or those of overlapping requests. Empty strings and `None` are skipped."""
 
 
 class _SessionState:
@@ -22,11 +26,16 @@ class _SessionState:
         self._token = token
 
     def get_token(self) -> str:
-        """Return the token, for example to store it in a cookie. It is empty at first."""
+        """Return the token, with which another process can continue. It is empty at first."""
         return self._token.token
 
-    def merge_token(self, token: str | None) -> None:
-        """Make this session cover `token`, which may come from another session or process."""
+    def merge_token(self, token: Tokens) -> None:
+        """Make this session cover `token`, or a list of tokens, from other sessions or processes.
+
+        After an error the session is unchanged.
+        """
+        if not (token is None or isinstance(token, str)):
+            token = merge_tokens(*token)
         self._token.merge_token(token)
 
 
@@ -67,7 +76,10 @@ class Session(_SessionState):
     """
 
     create_collection = _create_method(writes.create_collection)
+    update_collection = _create_method(writes.update_collection)
     delete_collection = _create_method(writes.delete_collection)
+    set_alias = _create_method(writes.set_alias)
+    delete_alias = _create_method(writes.delete_alias)
     rebuild_index = _create_method(writes.rebuild_index)
     write = _create_method(writes.write)
     upsert = _create_method(writes.upsert)
@@ -81,6 +93,9 @@ class Session(_SessionState):
     get = _create_method(reads.get)
     count = _create_method(reads.count)
     scan = _create_method(reads.scan)
+    create_key = _create_method(keys.create_key)
+    delete_key = _create_method(keys.delete_key)
+    list_keys = _create_method(keys.list_keys)
 
     def to_async(self) -> "AsyncSession":
         """Return an asyncio session that shares this one's token."""
@@ -91,7 +106,10 @@ class AsyncSession(_SessionState):
     """A `Session` for asyncio. A cancelled write may still apply."""
 
     create_collection = _create_async_method(writes.create_collection)
+    update_collection = _create_async_method(writes.update_collection)
     delete_collection = _create_async_method(writes.delete_collection)
+    set_alias = _create_async_method(writes.set_alias)
+    delete_alias = _create_async_method(writes.delete_alias)
     rebuild_index = _create_async_method(writes.rebuild_index)
     write = _create_async_method(writes.write)
     upsert = _create_async_method(writes.upsert)
@@ -105,3 +123,6 @@ class AsyncSession(_SessionState):
     get = _create_async_method(reads.get)
     count = _create_async_method(reads.count)
     scan = _create_async_method(reads.scan)
+    create_key = _create_async_method(keys.create_key)
+    delete_key = _create_async_method(keys.delete_key)
+    list_keys = _create_async_method(keys.list_keys)

@@ -194,6 +194,7 @@ class Stream:
             (":path", _MULTIPLEX_METHOD),
             ("content-type", "application/grpc"),
             ("te", "trailers"),
+            ("tidegate-upload-reports", "1"),
         ]
         if api_key := self._credentials.api_key:
             headers.append(("authorization", f"Bearer {api_key}"))

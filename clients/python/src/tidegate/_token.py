@@ -4,6 +4,7 @@ import base64
 import struct
 import threading
 import zlib
+from operator import itemgetter
 from typing import NamedTuple
 
 from tidegate._errors import ErrorCode, TidegateError
@@ -13,13 +14,13 @@ COUNTER_BITS = 20
 """The low bits of a timestamp that hold the logical counter. The rest are Unix milliseconds."""
 
 _FORMAT_VERSION = 1
-_MERGED_FORMAT_VERSION = 2
+_EXTENDED_FORMAT_VERSION = 2
 _HEADER = struct.Struct("<BQIQ")
 _POSITION = struct.Struct("<IQ")
 _OWN_ROW = struct.Struct("<QQ")
 _CHECKSUM_BYTES = 4
 _MAX_OWN_ROWS = 16
-_MAX_MERGED_POSITIONS = 8
+_MAX_EXTRA_POSITIONS = 8
 
 
 class _EpochPosition(NamedTuple):
@@ -33,11 +34,11 @@ class _Token(NamedTuple):
     timestamp: int
     own_rows: list[tuple[int, int]]
     """Commit timestamps and row keys, newest first."""
-    merged_positions: tuple[_EpochPosition, ...] = ()
-    """The latest position in each other epoch of merged tokens, until a node has validated them."""
+    extra_positions: tuple[_EpochPosition, ...] = ()
+    """Encoded Raft terms, and the positions of merged tokens from other epochs."""
 
     def list_positions(self) -> list[_EpochPosition]:
-        return [_EpochPosition(self.epoch, self.timestamp), *self.merged_positions]
+        return [_EpochPosition(self.epoch, self.timestamp), *self.extra_positions]
 
     def covers_position(self, position: _EpochPosition) -> bool:
         return any(
@@ -57,13 +58,13 @@ def _decode_token(text: str) -> _Token:
         version, cluster_id, epoch, timestamp = _HEADER.unpack_from(payload)
         rows_offset = _HEADER.size
         positions: tuple[_EpochPosition, ...] = ()
-        if version == _MERGED_FORMAT_VERSION:
+        if version == _EXTENDED_FORMAT_VERSION:
             rows_offset += 1 + payload[_HEADER.size] * _POSITION.size
             fields = _POSITION.iter_unpack(payload[_HEADER.size + 1 : rows_offset])
             positions = tuple(map(_EpochPosition._make, fields))
         own_rows = list(_OWN_ROW.iter_unpack(payload[rows_offset:]))
         if (
-            version in (_FORMAT_VERSION, _MERGED_FORMAT_VERSION)
+            version in (_FORMAT_VERSION, _EXTENDED_FORMAT_VERSION)
             and rows_offset <= len(payload)
             and checksum == _compute_checksum(payload)
         ):
@@ -74,11 +75,11 @@ def _decode_token(text: str) -> _Token:
 
 
 def _encode_token(token: _Token) -> str:
-    version = _MERGED_FORMAT_VERSION if token.merged_positions else _FORMAT_VERSION
+    version = _EXTENDED_FORMAT_VERSION if token.extra_positions else _FORMAT_VERSION
     payload = _HEADER.pack(version, token.cluster_id, token.epoch, token.timestamp)
-    if token.merged_positions:
-        payload += bytes([len(token.merged_positions)])
-        payload += b"".join(_POSITION.pack(*position) for position in token.merged_positions)
+    if token.extra_positions:
+        payload += bytes([len(token.extra_positions)])
+        payload += b"".join(_POSITION.pack(*position) for position in token.extra_positions)
     payload += b"".join(_OWN_ROW.pack(*row) for row in token.own_rows)
     return base64.urlsafe_b64encode(payload + _compute_checksum(payload)).rstrip(b"=").decode()
 
@@ -91,9 +92,11 @@ def _merge_pair(first: _Token, second: _Token, sent_token: str | None = None) ->
             f"token belongs to cluster {second.cluster_id:016x}, "
             f"not to cluster {first.cluster_id:016x}",
         )
-    newest_by_key = {key: timestamp for timestamp, key in sorted(first.own_rows + second.own_rows)}
-    rows = [(timestamp, key) for key, timestamp in newest_by_key.items()]
-    rows.sort(key=lambda row: (-row[0], row[1]))
+    newest_by_key: dict[int, tuple[int, int]] = {}
+    # The sort is stable, so the rows of one write keep their order.
+    for row in sorted(first.own_rows + second.own_rows, key=itemgetter(0), reverse=True):
+        newest_by_key.setdefault(row[1], row)
+    rows = list(newest_by_key.values())
     latest = max(first, second, key=lambda token: (token.timestamp, token.epoch))
     positions = [position for position in first.list_positions() if position.epoch != latest.epoch]
     if positions and sent_token:
@@ -103,14 +106,14 @@ def _merge_pair(first: _Token, second: _Token, sent_token: str | None = None) ->
         position for position in second.list_positions() if position.epoch != latest.epoch
     ]
     newest_by_epoch = {position.epoch: position for position in sorted(positions)}
-    if len(newest_by_epoch) > _MAX_MERGED_POSITIONS:
+    if len(newest_by_epoch) > _MAX_EXTRA_POSITIONS:
         raise TidegateError(
             ErrorCode.INVALID_TOKEN,
-            f"a merge can span at most {_MAX_MERGED_POSITIONS + 1} epochs; "
+            "a merge can span at most 9 epochs, or 4 from cluster version 4; "
             "use the tokens in a request first",
         )
     return latest._replace(
-        own_rows=rows[:_MAX_OWN_ROWS], merged_positions=tuple(newest_by_epoch.values())
+        own_rows=rows[:_MAX_OWN_ROWS], extra_positions=tuple(newest_by_epoch.values())
     )
 
 
@@ -119,7 +122,7 @@ def merge_tokens(*tokens: str | None) -> str:
 
     Raises:
         TidegateError: `INVALID_TOKEN` if a token is corrupt, or they belong to different clusters
-            or to more than nine epochs.
+            or to too many epochs.
     """
     merged = None
     for token in map(_decode_token, filter(None, tokens)):

@@ -14,7 +14,13 @@ Filter: TypeAlias = Mapping[str, Any]
 """A condition on attributes, such as `{"team": "billing", "created": {"$gte": 17}}`."""
 RowId: TypeAlias = str | int | uuid.UUID
 """An id, which is stored as its `str`."""
+Conditions: TypeAlias = (
+    Mapping[str, int] | Mapping[tuple[str, str], int] | Mapping[str | tuple[str, str], int]
+)
+"""Commit timestamps by id, or by `(collection, id)` for a row of another collection."""
 Metric: TypeAlias = Literal["cosine", "dot", "l2"]
+VectorType: TypeAlias = Literal["float32", "float16"]
+Role: TypeAlias = Literal["read", "write", "admin"]
 IndexKind: TypeAlias = Literal["graph", "partitioned"]
 
 
@@ -61,6 +67,19 @@ class Collection:
     dimension: int
     metric: str
     index: str
+    text_attributes: tuple[str, ...] = ()
+    vector_type: VectorType = "float32"
+    aliases: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class KeyDefinition:
+    """What an API key may do. `None` stands for no limit."""
+
+    name: str
+    role: str
+    collections: tuple[str, ...] | None
+    scope: dict[str, Any] | None
 
 
 @dataclass(slots=True)

@@ -9,8 +9,19 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
+from tidegate._errors import create_argument_error
 from tidegate._json import encode_attribute_rows, encode_attributes, encode_delete_filter
-from tidegate._types import Attributes, Filter, IndexKind, Metric, RowId, WriteOptions, WriteResult
+from tidegate._types import (
+    Attributes,
+    Conditions,
+    Filter,
+    IndexKind,
+    Metric,
+    RowId,
+    VectorType,
+    WriteOptions,
+    WriteResult,
+)
 
 
 def _parse_write(response: messages.Response) -> tuple[WriteResult, str]:
@@ -40,24 +51,53 @@ def create_write_call(
     return request, _create_call(frame, request.options, options)
 
 
-def _add_conditions(request: messages.WriteRequest, conditions: Mapping[str, int]) -> None:
-    condition_ids = encoding.convert_ids("conditions", conditions.keys())
-    for id, timestamp in zip(condition_ids, conditions.values(), strict=True):
+def _add_conditions(request: messages.WriteRequest, conditions: Conditions) -> None:
+    for key, timestamp in conditions.items():
+        match key:
+            case (str(collection), id) if collection:
+                pass
+            case tuple():
+                raise create_argument_error(
+                    f"a key of conditions must be an id or (collection, id), got {key!r:.80}"
+                )
+            case id:
+                collection = ""
+        [id] = encoding.convert_ids("conditions", [id])
         commit_timestamp = encoding.convert_unsigned("conditions", timestamp, 2**64 - 1)
-        request.conditions.add(id=id, commit_timestamp=commit_timestamp)
+        request.conditions.add(collection=collection, id=id, commit_timestamp=commit_timestamp)
 
 
 def create_collection(
     collection: str,
     dimension: int,
     metric: Metric = "cosine",
+    *,
+    vector_type: VectorType = "float32",
+    text_attributes: Iterable[str] = (),
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
-    """Create a collection. Repeating the call with the same settings succeeds."""
+    """Create a collection. Repeating the call with the same settings succeeds.
+
+    The vectors of rows are rounded to `vector_type`. `text_attributes` names the attributes that
+    the text index covers.
+    """
     frame = messages.RequestFrame()
     request = frame.requests.add().create_collection
-    request.collection, request.metric = collection, metric
+    request.collection, request.metric, request.vector_type = collection, metric, vector_type
     request.dimension = encoding.convert_unsigned("dimension", dimension)
+    request.text_attributes.extend(encoding.convert_strings("text_attributes", text_attributes))
+    return _create_call(frame, request.options, options)
+
+
+def update_collection(
+    collection: str, *, text_attributes: Iterable[str], **options: Unpack[WriteOptions]
+) -> Call[WriteResult]:
+    """Replace the attributes that the text index covers. An empty list drops the index."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().update_collection
+    request.collection = collection
+    names = encoding.convert_strings("text_attributes", text_attributes)
+    request.text_attributes.CopyFrom(messages.TextAttributes(names=names))
     return _create_call(frame, request.options, options)
 
 
@@ -66,6 +106,22 @@ def delete_collection(collection: str, **options: Unpack[WriteOptions]) -> Call[
     frame = messages.RequestFrame()
     request = frame.requests.add().delete_collection
     request.collection = collection
+    return _create_call(frame, request.options, options)
+
+
+def set_alias(name: str, collection: str, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
+    """Make `name` another name of `collection`. An existing alias moves atomically."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().set_alias
+    request.name, request.collection = name, collection
+    return _create_call(frame, request.options, options)
+
+
+def delete_alias(name: str, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
+    """Delete the alias `name`. Its collection stays."""
+    frame = messages.RequestFrame()
+    request = frame.requests.add().delete_alias
+    request.name = name
     return _create_call(frame, request.options, options)
 
 
@@ -88,7 +144,7 @@ def write(
     updates: Mapping[str, Attributes] | None = None,
     deletes: Iterable[RowId] = (),
     delete_filter: Filter | None = None,
-    conditions: Mapping[str, int] | None = None,
+    conditions: Conditions | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Apply several kinds of change atomically, to at most 10,000 ids.
@@ -101,8 +157,9 @@ def write(
         updates: Attributes to merge into existing rows, by id. `None` removes a key.
         deletes: The rows to delete.
         delete_filter: Also deletes every row that matches before this write, in `deletes` or not.
-        conditions: The `commit_timestamp` that each row must have, by id; 0 means absent.
-            Otherwise nothing changes and the error is `FAILED_PRECONDITION`.
+        conditions: The `commit_timestamp` that each row must have, by id or by
+            `(collection, id)`; 0 means absent. Otherwise nothing changes and the error is
+            `FAILED_PRECONDITION`.
         options: See `WriteOptions`.
     """
     id_list, matrix, attribute_list = encoding.convert_rows(ids, vectors, attributes)
@@ -126,7 +183,7 @@ def upsert(
     vectors: ArrayLike,
     attributes: Sequence[Attributes | None] | None = None,
     *,
-    conditions: Mapping[str, int] | None = None,
+    conditions: Conditions | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Insert or replace up to 10,000 rows atomically. `write` describes the arguments."""
@@ -144,7 +201,7 @@ def update(
     collection: str,
     updates: Mapping[str, Attributes],
     *,
-    conditions: Mapping[str, int] | None = None,
+    conditions: Conditions | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Merge attributes into existing rows, by id, and keep their vectors. `None` removes a key."""
@@ -156,7 +213,7 @@ def delete(
     ids: Iterable[RowId] | EllipsisType = ...,
     *,
     filter: Filter | None = None,
-    conditions: Mapping[str, int] | None = None,
+    conditions: Conditions | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Delete the rows `ids`, or those that match `filter`, atomically. Absent ids are ignored.

@@ -7,12 +7,13 @@ import math
 import sys
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, Self
+from datetime import datetime
+from typing import Any, Literal, Self, TypeAlias, get_args
 
 import numpy as np
 from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
-from langchain_core.vectorstores import VectorStore
+from langchain_core.vectorstores import VectorStore, VectorStoreRetriever
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from tidegate import (
@@ -27,9 +28,13 @@ from tidegate import (
     RowId,
     Session,
     TidegateError,
+    VectorType,
 )
 from tidegate._encoding import check_id_sequence, convert_ids
 from tidegate._errors import create_argument_error
+
+SearchMode: TypeAlias = Literal["vector", "text", "hybrid"]
+"""Ranks documents by their embedding, by their words with BM25, or by both."""
 
 _MAX_ID_BYTES = 512
 _IDS_PER_REQUEST = 10_000
@@ -67,15 +72,40 @@ def _add_document_ids(documents: list[Document], arguments: dict[str, Any]) -> d
 
 
 def _get_read_options(arguments: dict[str, Any]) -> dict[str, Any]:
-    return {name: arguments[name] for name in arguments.keys() & ReadOptions.__optional_keys__}
+    names = arguments.keys() & {"session", *ReadOptions.__optional_keys__}
+    return {name: arguments[name] for name in names}
+
+
+def _check_session(session: Session) -> Session:
+    if isinstance(session, AsyncSession):
+        raise TypeError("session must be from Client.create_session, got an AsyncSession")
+    return session
+
+
+def _check_search_mode(search_mode: SearchMode) -> SearchMode:
+    if search_mode not in get_args(SearchMode):
+        raise ValueError(f"search_mode must be one of {get_args(SearchMode)}, got {search_mode!r}")
+    return search_mode
+
+
+class _SessionRetriever(VectorStoreRetriever):
+    """Adds documents with the session of its searches, which then see them."""
+
+    def add_documents(self, documents: list[Document], **kwargs: Any) -> list[str]:
+        kwargs.setdefault("session", self.search_kwargs.get("session"))
+        return super().add_documents(documents, **kwargs)
+
+    async def aadd_documents(self, documents: list[Document], **kwargs: Any) -> list[str]:
+        return await asyncio.to_thread(self.add_documents, documents, **kwargs)
 
 
 class TidegateVectorStore(VectorStore):
     """Stores each document as a row whose attributes are its metadata and its text.
 
     Searches see the documents that `session` has written, on whichever replica they run. Their
-    `filter` argument is a Tidegate filter on the metadata. The asynchronous methods are LangChain's
-    defaults, which run the synchronous ones in a thread.
+    `filter` argument is a Tidegate filter on the metadata. Every method takes a `session` that
+    replaces the store's for that call. The asynchronous methods run the synchronous ones in a
+    thread.
 
     Args:
         embedding: Embeds documents and queries.
@@ -84,6 +114,8 @@ class TidegateVectorStore(VectorStore):
         metric: The similarity measure. The default is that of the collection, or cosine for a
             new one.
         text_key: The attribute that holds the text.
+        search_mode: The default for searches with a query string, which take it too. Unless it is
+            "vector", the first added document gives the collection a text index on `text_key`.
     """
 
     def __init__(
@@ -94,24 +126,27 @@ class TidegateVectorStore(VectorStore):
         session: Session | None = None,
         metric: Metric | None = None,
         text_key: str = "page_content",
+        search_mode: SearchMode = "vector",
     ) -> None:
         self.session = session or Client().create_session()
         self.collection = collection
         self._embedding = embedding
         self._metric: Metric | None = metric
         self._text_key = text_key
-        self._is_metric_checked = metric is None
+        self._search_mode = _check_search_mode(search_mode)
+        self._is_collection_checked = metric is None and search_mode == "vector"
 
     @property
     def session(self) -> Session:
-        """The session of all requests, including those of the asynchronous methods."""
+        """The session of every synchronous or asynchronous call without a `session` argument."""
         return self._session
 
     @session.setter
     def session(self, session: Session) -> None:
-        if isinstance(session, AsyncSession):
-            raise TypeError("session must be from Client.create_session, got an AsyncSession")
-        self._session = session
+        self._session = _check_session(session)
+
+    def _select_session(self, session: Session | None) -> Session:
+        return self._session if session is None else _check_session(session)
 
     @property
     def embeddings(self) -> Embeddings:
@@ -148,6 +183,15 @@ class TidegateVectorStore(VectorStore):
         """Run `from_documents` in a thread."""
         return await asyncio.to_thread(cls.from_documents, documents, embedding, **kwargs)
 
+    def as_retriever(self, **kwargs: Any) -> VectorStoreRetriever:
+        """Return a retriever. `kwargs` that are not its fields are added to its `search_kwargs`."""
+        names = kwargs.keys() - VectorStoreRetriever.model_fields.keys()
+        search_kwargs = {name: kwargs.pop(name) for name in names}
+        # Unlike `|`, this refuses a name that is in both.
+        search_kwargs = dict(**search_kwargs, **kwargs.pop("search_kwargs", {}))
+        kwargs["tags"] = kwargs.get("tags") or self._get_retriever_tags()
+        return _SessionRetriever(vectorstore=self, search_kwargs=search_kwargs, **kwargs)
+
     def add_documents(self, documents: list[Document], **kwargs: Any) -> list[str]:
         """Run `add_texts` for `documents`."""
         documents = list(documents)
@@ -161,16 +205,22 @@ class TidegateVectorStore(VectorStore):
         ids: Sequence[RowId | None] | None = None,
         batch_size: int | None = None,
         batch_timeout_ms: int = _BATCH_TIMEOUT_MS,
+        session: Session | None = None,
+        current_time: datetime | None = None,
         **kwargs: Any,
     ) -> list[str]:
         """Embed and upsert `texts`, and return their ids. A missing id is generated.
 
         `batch_size` limits the texts in one call of the embedding model. `batch_timeout_ms` is that
-        of `Session.bulk_load`. Retrievers pass on their own arguments, so `kwargs` are ignored,
-        except those that would restrict the write.
+        of `Session.bulk_load`. As in LangChain's time-weighted retriever, which passes it on,
+        `current_time` is the default of the metadata `created_at` and `last_accessed_at`. Any
+        `kwargs` raise `TypeError`.
         """
-        if unsupported := kwargs.keys() & {"conditions", "namespace", "node_id", "request_id"}:
-            raise TypeError(f"unsupported keyword argument {min(unsupported)!r}")
+        if kwargs:
+            raise TypeError(f"unsupported keyword argument {min(kwargs)!r}")
+        session = self._select_session(session)
+        time_keys = () if current_time is None else ("created_at", "last_accessed_at")
+        default_metadata = dict.fromkeys(time_keys, current_time)
         texts = list(texts)
         if not texts:
             return []
@@ -180,14 +230,14 @@ class TidegateVectorStore(VectorStore):
                 raise ValueError(
                     f"metadata has the key {self._text_key!r}; choose another text_key"
                 )
-            attributes.append({**metadata, self._text_key: text})
+            attributes.append({**default_metadata, **metadata, self._text_key: text})
         row_ids = _fill_ids([None] * len(texts) if ids is None else ids)
         batch_size = batch_size or len(texts)
         batches = (texts[start : start + batch_size] for start in range(0, len(texts), batch_size))
         vectors = np.concatenate([self._embedding.embed_documents(batch) for batch in batches])
 
         def load_rows() -> list[str]:
-            self.session.bulk_load(
+            session.bulk_load(
                 self.collection,
                 row_ids,
                 vectors,
@@ -197,15 +247,35 @@ class TidegateVectorStore(VectorStore):
             )
             return row_ids
 
-        if self._is_metric_checked:
+        if self._is_collection_checked:
             with _ignore_missing_collection():
                 return load_rows()
-        self.session.create_collection(self.collection, vectors.shape[1], self._metric or "cosine")
-        self._is_metric_checked = True
+        self._prepare_collection(session, vectors.shape[1])
+        self._is_collection_checked = True
         return load_rows()
 
+    def _prepare_collection(self, session: Session, dimension: int) -> None:
+        """Create the collection or check its metric, and add the text index if it needs one."""
+        existing = None
+        with _ignore_missing_collection():
+            existing = session.get_collection(self.collection, timeout_ms=5000)
+        settings = (dimension, self._metric or (existing.metric if existing else "cosine"))
+        # A key with a scope cannot create a collection. With other settings, the call fails.
+        if existing is None or (existing.dimension, existing.metric) != settings:
+            vector_type: VectorType = existing.vector_type if existing else "float32"
+            metric = self._metric or "cosine"
+            session.create_collection(self.collection, dimension, metric, vector_type=vector_type)
+        names = existing.text_attributes if existing else ()
+        if self._search_mode != "vector" and self._text_key not in names:
+            session.update_collection(self.collection, text_attributes=[*names, self._text_key])
+
     def delete(
-        self, ids: list[str] | None = None, *, filter: Filter | None = None, **kwargs: Any
+        self,
+        ids: list[str] | None = None,
+        *,
+        filter: Filter | None = None,
+        session: Session | None = None,
+        **kwargs: Any,
     ) -> bool:
         """Delete the documents `ids`, or those that match `filter`. Given both, both must hold.
 
@@ -214,16 +284,19 @@ class TidegateVectorStore(VectorStore):
         """
         if ids is None and filter is None:
             raise ValueError("delete needs ids or filter")
+        session = self._select_session(session)
         is_single_write = kwargs.get("conditions") or kwargs.get("request_id")
         with _ignore_missing_collection():
             if ids is None:
-                self.session.delete(self.collection, filter=filter, **kwargs)
+                session.delete(self.collection, filter=filter, **kwargs)
             else:
                 batch_size = sys.maxsize if is_single_write else _IDS_PER_REQUEST
-                self._delete_batches(list(_split_ids(ids, batch_size)), filter=filter, **kwargs)
+                # An empty write still checks `kwargs`, such as `conditions`.
+                batches = list(_split_ids(ids, batch_size)) or [[]]
+                self._delete_batches(session, batches, filter=filter, **kwargs)
         return True
 
-    def _delete_batches(self, batches: list[list[str]], **options: Any) -> None:
+    def _delete_batches(self, session: Session, batches: list[list[str]], **options: Any) -> None:
         # The node would refuse such an id only after the first batch has applied.
         for id in itertools.chain.from_iterable(batches[1:]):
             if not 1 <= (length := len(id.encode())) <= _MAX_ID_BYTES:
@@ -233,7 +306,7 @@ class TidegateVectorStore(VectorStore):
         processed_count = 0
         for batch in batches:
             try:
-                self.session.delete(self.collection, batch, **options)
+                session.delete(self.collection, batch, **options)
             except TidegateError as error:
                 if len(batches) > 1:
                     # The id covers one batch, but a repeat with it would send all ids as one write.
@@ -244,29 +317,55 @@ class TidegateVectorStore(VectorStore):
                 raise TidegateError(ErrorCode.OUTCOME_UNKNOWN, message) from error
             processed_count += len(batch)
 
-    def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
+    def get_by_ids(
+        self, ids: Sequence[str], /, *, session: Session | None = None
+    ) -> list[Document]:
         """Return the documents `ids`, leaving out absent ones."""
-        return list(map(self._create_document, self._get_rows(ids, timeout_ms=_BATCH_TIMEOUT_MS)))
+        rows = self._get_rows(ids, session, timeout_ms=_BATCH_TIMEOUT_MS)
+        return list(map(self._create_document, rows))
 
-    def _get_rows(self, ids: Iterable[str], **options: Any) -> list[Row]:
+    async def aget_by_ids(
+        self, ids: Sequence[str], /, *, session: Session | None = None
+    ) -> list[Document]:
+        """Run `get_by_ids` in a thread."""
+        return await asyncio.to_thread(self.get_by_ids, ids, session=session)
+
+    def _get_rows(
+        self, ids: Iterable[str], session: Session | None = None, **options: Any
+    ) -> list[Row]:
+        session = self._select_session(session)
         rows: list[Row] = []
         with _ignore_missing_collection():
             for batch in _split_ids(ids, _IDS_PER_GET):
-                rows += self.session.get(self.collection, batch, **options).rows
+                rows += session.get(self.collection, batch, **options).rows
         return rows
 
     def _create_document(self, row: Hit | Row) -> Document:
         metadata = dict(row.attributes)
         return Document(metadata.pop(self._text_key, ""), id=row.id, metadata=metadata)
 
-    def _search_hits(self, vector: list[float], k: int, **kwargs: Any) -> list[Hit]:
+    def _search_hits(
+        self, vector: list[float] | None, k: int, session: Session | None = None, **kwargs: Any
+    ) -> list[Hit]:
         with _ignore_missing_collection():
-            return self.session.search(self.collection, vector, k, **kwargs).hits
+            return self._select_session(session).search(self.collection, vector, k, **kwargs).hits
         return []
 
+    def _build_query(
+        self, query: str, search_mode: SearchMode | None = None, **kwargs: Any
+    ) -> tuple[list[float] | None, dict[str, Any]]:
+        """Return the vector of a search for `query`, and its other arguments."""
+        search_mode = _check_search_mode(search_mode or self._search_mode)
+        if search_mode == "text" or (search_mode == "hybrid" and query):
+            kwargs.setdefault("text", query)
+        return None if search_mode == "text" else self._embedding.embed_query(query), kwargs
+
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
-        """Return the documents nearest to `query`. `kwargs` are those of `Session.search`."""
-        return self.similarity_search_by_vector(self._embedding.embed_query(query), k, **kwargs)
+        """Return the documents best for `query`.
+
+        `kwargs` are `search_mode` and those of `Session.search`, such as `filter` and `group_by`.
+        """
+        return [document for document, _ in self.similarity_search_with_score(query, k, **kwargs)]
 
     def similarity_search_by_vector(
         self, embedding: list[float], k: int = 4, **kwargs: Any
@@ -277,14 +376,22 @@ class TidegateVectorStore(VectorStore):
     def similarity_search_with_score(
         self, query: str, k: int = 4, **kwargs: Any
     ) -> list[tuple[Document, float]]:
-        """Return the nearest documents, each with its cosine, dot product or distance."""
-        hits = self._search_hits(self._embedding.embed_query(query), k, **kwargs)
+        """Return the best documents, each with its similarity, distance, BM25 or fused score."""
+        vector, arguments = self._build_query(query, **kwargs)
+        hits = self._search_hits(vector, k, **arguments)
         return [(self._create_document(hit), hit.score) for hit in hits]
 
     def _similarity_search_with_relevance_scores(
         self, query: str, k: int = 4, **kwargs: Any
     ) -> list[tuple[Document, float]]:
-        results = self.similarity_search_with_score(query, k, **kwargs)
+        vector, arguments = self._build_query(query, **kwargs)
+        hits = self._search_hits(vector, k, **arguments)
+        results = [(self._create_document(hit), hit.score) for hit in hits]
+        if vector is None:
+            # BM25 has no upper bound.
+            return [(document, score / (score + 1)) for document, score in results]
+        if arguments.get("text") is not None:
+            return results
         with _ignore_missing_collection():
             convert_score = self._select_relevance_score_fn(**_get_read_options(kwargs))
             return [(document, convert_score(score)) for document, score in results]
@@ -297,9 +404,11 @@ class TidegateVectorStore(VectorStore):
             self._similarity_search_with_relevance_scores, query, k, **kwargs
         )
 
-    def _select_relevance_score_fn(self, **options: Any) -> Callable[[float], float]:
+    def _select_relevance_score_fn(
+        self, session: Session | None = None, **options: Any
+    ) -> Callable[[float], float]:
         """Map scores of unit vectors to [0, 1], where 0 is orthogonal or worse."""
-        if self.session.get_collection(self.collection, **options).metric == "l2":
+        if self._select_session(session).get_collection(self.collection, **options).metric == "l2":
             return lambda distance: max(1 - distance / math.sqrt(2), 0.0)
         return lambda score: min(max(score, 0.0), 1.0)
 
@@ -307,9 +416,11 @@ class TidegateVectorStore(VectorStore):
         self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
     ) -> list[Document]:
         """Return `k` of the `fetch_k` nearest documents, chosen to differ from each other."""
-        vector = self._embedding.embed_query(query)
+        vector, arguments = self._build_query(query, **kwargs)
+        if vector is None:
+            raise ValueError('maximal marginal relevance needs search_mode "vector" or "hybrid"')
         return self.max_marginal_relevance_search_by_vector(
-            vector, k, fetch_k, lambda_mult, **kwargs
+            vector, k, fetch_k, lambda_mult, **arguments
         )
 
     def max_marginal_relevance_search_by_vector(

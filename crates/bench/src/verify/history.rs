@@ -30,7 +30,9 @@ struct RowHistory<'a>(&'a [WriteRecord]);
 impl<'a> RowHistory<'a> {
     /// Returns the last acknowledged write at or before `timestamp`.
     fn find_write_at(self, timestamp: u64) -> Option<&'a WriteRecord> {
-        let end = (self.0).partition_point(|write| write.outcome <= Outcome::Committed(timestamp));
+        let end = self
+            .0
+            .partition_point(|write| write.outcome <= Outcome::Committed(timestamp));
         self.0[..end].last()
     }
 
@@ -52,7 +54,8 @@ pub(crate) struct History {
 
 impl History {
     pub fn new(parts: &[&Observations]) -> Self {
-        let mut writes: Vec<_> = (parts.iter())
+        let mut writes: Vec<_> = parts
+            .iter()
             .flat_map(|part| part.initial_rows.iter().chain(&part.writes).copied())
             .collect();
         writes.par_sort_unstable();
@@ -107,7 +110,9 @@ impl History {
                 }
             }
         }
-        let mut outcomes: Vec<_> = (parts.iter().flat_map(|part| &part.writes))
+        let mut outcomes: Vec<_> = parts
+            .iter()
+            .flat_map(|part| &part.writes)
             .map(|write| write.outcome)
             .collect();
         outcomes.par_sort_unstable();
@@ -124,9 +129,11 @@ impl History {
         let committed = Outcome::Committed(sighting.commit_timestamp);
         let has_revision = |write: &WriteRecord| write.revision == Some(sighting.revision);
         let is_superseded_at = |timestamp| {
-            (row.find_write_at(timestamp)).is_some_and(|write| write.outcome > committed)
+            row.find_write_at(timestamp)
+                .is_some_and(|write| write.outcome > committed)
         };
-        let was_written = (row.find_write_at(sighting.commit_timestamp))
+        let was_written = row
+            .find_write_at(sighting.commit_timestamp)
             .is_some_and(|write| write.outcome == committed && has_revision(write))
             || row.get_unknown_writes().iter().any(has_revision);
         let (promise, problem) = if !was_written {

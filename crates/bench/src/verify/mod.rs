@@ -94,6 +94,7 @@ pub(crate) struct Sample {
     /// The second of the measurement in which the search was scheduled.
     pub second: u32,
     pub query: Vec<f32>,
+    pub tenant: Option<u32>,
     pub watermark: u64,
     /// Each hit with its reported score.
     pub hits: Vec<(Sighting, f32)>,

@@ -10,7 +10,7 @@ use super::{Absence, K, Observations, Outcome, SCORE_TOLERANCE, Sample, Sighting
 use crate::args::Part;
 use crate::rows::Version;
 use crate::schedule::Write;
-use crate::vectors::{Vectors, compute_cosine};
+use crate::vectors::{DataSettings, Vectors, compute_cosine};
 
 /// Bounds the memory of the deferred hits at 512 MiB.
 const MAX_SIGHTINGS: usize = 1 << 24;
@@ -36,6 +36,8 @@ pub(crate) struct OwnRow {
 /// What was known about a search before its response.
 pub(crate) struct SearchContext<'a> {
     pub query: &'a [f32],
+    /// The tenant in the search's filter.
+    pub tenant: Option<u32>,
     /// The largest commit timestamp or watermark that the session had received.
     pub token_timestamp: u64,
     pub own_row: Option<OwnRow>,
@@ -45,16 +47,18 @@ pub(crate) struct SearchContext<'a> {
 
 pub(crate) struct Monitor {
     part: Part,
-    row_limit: u32,
+    data: DataSettings,
     rows: Vec<Mutex<RowState>>,
     newest_commit_timestamp: AtomicU64,
     observations: Mutex<Observations>,
 }
 
 impl Monitor {
-    pub fn new(part: Part, row_limit: u32, initial_rows: Vec<WriteRecord>) -> Self {
-        let mut rows: Vec<Mutex<RowState>> =
-            (part.iter_rows(row_limit).map(|_| Mutex::default())).collect();
+    pub fn new(part: Part, data: DataSettings, initial_rows: Vec<WriteRecord>) -> Self {
+        let mut rows: Vec<Mutex<RowState>> = part
+            .iter_rows(data.get_row_limit())
+            .map(|_| Mutex::default())
+            .collect();
         for record in &initial_rows {
             if let Outcome::Committed(commit_timestamp) = record.outcome {
                 let state = rows[part.get_position(record.row)].get_mut();
@@ -63,7 +67,7 @@ impl Monitor {
         }
         Self {
             part,
-            row_limit,
+            data,
             rows,
             newest_commit_timestamp: AtomicU64::new(0),
             observations: Mutex::new(Observations {
@@ -90,14 +94,23 @@ impl Monitor {
 
     /// Returns the rows that the run wrote or tried to write.
     pub fn list_written_rows(&self) -> Vec<u32> {
-        let mut rows: Vec<_> = (self.observations.lock().writes.iter().map(|w| w.row)).collect();
+        let mut rows: Vec<_> = self
+            .observations
+            .lock()
+            .writes
+            .iter()
+            .map(|w| w.row)
+            .collect();
         rows.sort_unstable();
         rows.dedup();
         rows
     }
 
     pub fn report_violation(&self, promise: &str, description: std::fmt::Arguments<'_>) {
-        (self.observations.lock().violations).add(promise, description);
+        self.observations
+            .lock()
+            .violations
+            .add(promise, description);
     }
 
     /// Must precede the sending of `write`. Returns the largest acknowledged commit timestamp.
@@ -120,7 +133,8 @@ impl Monitor {
             if timestamp > state.commit_timestamp {
                 (state.commit_timestamp, state.revision) = (timestamp, revision);
             }
-            (self.newest_commit_timestamp).fetch_max(timestamp, Ordering::AcqRel);
+            self.newest_commit_timestamp
+                .fetch_max(timestamp, Ordering::AcqRel);
         }
         drop(state);
         self.observations.lock().writes.push(WriteRecord {
@@ -176,8 +190,13 @@ impl Monitor {
         token_timestamp: u64,
         watermark: u64,
     ) -> Option<Sighting> {
-        let Some(Version { row, revision }) = Version::parse(id, attributes)
-            .filter(|version| version.row < self.row_limit && commit_timestamp <= watermark)
+        let Some(Version { row, revision }) = self
+            .data
+            .schema
+            .parse_version(id, attributes)
+            .filter(|version| {
+                version.row < self.data.get_row_limit() && commit_timestamp <= watermark
+            })
         else {
             self.report_violation(
                 "P7",
@@ -219,6 +238,9 @@ impl Monitor {
             let Some(sighting) = self.check_row(row, context.token_timestamp, watermark) else {
                 continue;
             };
+            if self.data.schema.get_tenant(sighting.row) != context.tenant {
+                self.report_violation("P3", format_args!("{} does not match the filter", hit.id));
+            }
             if hits.iter().any(|(other, _)| other.row == sighting.row) {
                 self.report_violation("P7", format_args!("{} is twice in one response", hit.id));
             } else {
@@ -240,6 +262,7 @@ impl Monitor {
             self.observations.lock().samples.push(Sample {
                 second,
                 query: context.query.to_vec(),
+                tenant: context.tenant,
                 watermark,
                 hits,
             });

@@ -49,7 +49,8 @@ pub(crate) fn compute_recalls(
 
     let create_tops = || vec![[f32::NEG_INFINITY; K]; samples.len()];
     let block_count = lifetimes.len().div_ceil(BLOCK_ROW_COUNT);
-    let tops = (lifetimes.par_chunks(BLOCK_ROW_COUNT))
+    let tops = lifetimes
+        .par_chunks(BLOCK_ROW_COUNT)
         .with_min_len(
             block_count
                 .div_ceil(8 * rayon::current_num_threads())
@@ -100,6 +101,12 @@ fn score_block(
         vectors.fill_row_vector(lifetime.version, row);
         normalize(row);
     }
+    let schema = vectors.settings.schema;
+    let tenants = Vec::from_iter(
+        block
+            .iter()
+            .map(|lifetime| schema.get_tenant(lifetime.version.row)),
+    );
     let mut scores = Vec::new();
     for first in (start..end).step_by(BLOCK_QUERY_COUNT) {
         let count = BLOCK_QUERY_COUNT.min(end - first);
@@ -107,7 +114,7 @@ fn score_block(
         let queries = &queries[first * dimension..][..count * dimension];
         compute_dot_matrix(dimension, queries, &rows, &mut scores);
         for (index, scores) in (first..).zip(scores.chunks(block.len())) {
-            let (top, watermark) = (&mut tops[index], samples[index].watermark);
+            let (top, sample) = (&mut tops[index], samples[index]);
             // This test vectorizes, and after the first blocks it is rarely true.
             if !scores
                 .iter()
@@ -115,8 +122,11 @@ fn score_block(
             {
                 continue;
             }
-            for (&score, lifetime) in scores.iter().zip(block) {
-                if score > top[K - 1] && lifetime.contains(watermark) {
+            for ((&score, lifetime), &tenant) in scores.iter().zip(block).zip(&tenants) {
+                if score > top[K - 1]
+                    && tenant == sample.tenant
+                    && lifetime.contains(sample.watermark)
+                {
                     insert_score(top, score);
                 }
             }

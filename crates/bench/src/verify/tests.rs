@@ -6,7 +6,7 @@ use tidegate_proto::{GetResponse, Hit, ReadReceipt, Row, SearchResponse, WriteRe
 
 use super::*;
 use crate::args::Part;
-use crate::rows::format_id;
+use crate::rows::{Schema, format_id};
 use crate::schedule::Write;
 use crate::vectors::{Vectors, compute_cosine};
 
@@ -39,18 +39,25 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_schema(Schema::default())
+    }
+
+    fn with_schema(schema: Schema) -> Self {
+        let mut vectors = Vectors::create_synthetic(Some(ROW_COUNT), 8, 1);
+        vectors.settings.schema = schema;
         let applied: Vec<_> = (0..ROW_COUNT)
             .map(|row| (LOAD_TIMESTAMP, create_write(row, 0, false)))
             .collect();
-        let initial_rows = (applied.iter())
+        let initial_rows = applied
+            .iter()
             .map(|&(timestamp, write)| WriteRecord::create_committed(write.version, timestamp));
         Self {
-            vectors: Vectors::create_synthetic(Some(ROW_COUNT), 8, 1),
             monitor: Monitor::new(
                 Part { index: 0, count: 1 },
-                2 * ROW_COUNT,
+                vectors.settings,
                 initial_rows.collect(),
             ),
+            vectors,
             applied,
         }
     }
@@ -74,12 +81,14 @@ impl Fixture {
     fn rank_rows(&self, query: &[f32], timestamp: u64) -> Vec<Hit> {
         let applied = self.applied.iter().filter(|(time, _)| *time <= timestamp);
         let latest: BTreeMap<_, _> = applied.map(|entry| (entry.1.version.row, entry)).collect();
-        let mut hits: Vec<_> = (latest.into_values().filter(|(_, write)| !write.is_delete))
+        let mut hits: Vec<_> = latest
+            .into_values()
+            .filter(|(_, write)| !write.is_delete)
             .map(|&(commit_timestamp, Write { version, .. })| Hit {
                 id: format_id(version.row),
                 score: compute_cosine(query, &self.vectors.create_row_vector(version)),
                 commit_timestamp,
-                attributes: version.format_attributes(),
+                attributes: self.vectors.settings.schema.format_attributes(version),
             })
             .collect();
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));
@@ -116,6 +125,7 @@ fn create_context(query: &[f32], token_timestamp: u64) -> SearchContext<'_> {
     SearchContext {
         query,
         token_timestamp,
+        tenant: None,
         own_row: None,
         sample_second: None,
     }
@@ -255,12 +265,14 @@ fn lost_row_violates_p1_unless_a_delete_may_have_applied() {
         let rows = vec![Row {
             id: format_id(5),
             vector: fixture.get_vector(5, 0),
-            attributes: create_write(5, 0, false).version.format_attributes(),
+            attributes: Schema::default().format_attributes(create_write(5, 0, false).version),
             commit_timestamp: LOAD_TIMESTAMP,
         }];
         let receipt = create_receipt(30);
         let response = GetResponse { rows, receipt };
-        (fixture.monitor).check_get(&fixture.vectors, &[5, 1500, 1501], 20, &response);
+        fixture
+            .monitor
+            .check_get(&fixture.vectors, &[5, 1500, 1501], 20, &response);
         assert_eq!(fixture.list_violated_promises(), expected);
     }
 }
@@ -271,6 +283,7 @@ fn reordered_or_shared_commit_timestamps_violate_p10() {
     fixture.commit_write(create_write(5, 1, false), 20);
     let preceding_timestamp = fixture.monitor.begin_write(create_write(6, 1, false));
     let response = WriteResponse {
+        key: String::new(),
         deleted_count: None,
         commit_timestamp: 19,
         token: create_token(19),
@@ -312,4 +325,33 @@ fn recall_is_computed_at_each_watermark() {
         compute_recalls(&history, &fixture.vectors, &samples),
         expected
     );
+}
+
+#[test]
+fn filtered_search_is_compared_with_the_rows_of_its_tenant() {
+    let schema = Schema {
+        tenant_count: Some(2),
+        ..Schema::default()
+    };
+    let fixture = Fixture::with_schema(schema);
+    let query = fixture.vectors.create_query(1);
+    let context = SearchContext {
+        tenant: Some(2),
+        sample_second: Some(0),
+        ..create_context(&query, 0)
+    };
+    let mut response = fixture.create_response(&query, LOAD_TIMESTAMP, LOAD_TIMESTAMP);
+    fixture.monitor.check_search(&context, &response);
+    assert_eq!(fixture.list_violated_promises(), ["P3"]);
+
+    let fixture = Fixture::with_schema(schema);
+    let hits = fixture.rank_rows(&query, LOAD_TIMESTAMP).into_iter();
+    let tenant_hits = hits.filter(|hit| hit.attributes.contains(r#""tenant":2"#));
+    response.hits = tenant_hits.skip(1).take(K).collect();
+    fixture.monitor.check_search(&context, &response);
+    let observations = fixture.monitor.take_observations();
+    assert!(observations.violations.examples.is_empty());
+    let history = History::new(&[&observations]);
+    let samples = [&observations.samples[0]];
+    assert_eq!(compute_recalls(&history, &fixture.vectors, &samples), [0.9]);
 }

@@ -77,7 +77,9 @@ fn check_write_response(
         Err(Failure::InvalidArgument(_)) => is_invalid,
         Err(Failure::AlreadyExists) => matches!(mutation, Mutation::Create(_)),
         Err(Failure::FailedPrecondition) => matches!(mutation, Mutation::Rows(_)),
-        Err(Failure::NotFound) => !matches!(mutation, Mutation::Create(_)),
+        Err(Failure::NotFound) => {
+            !matches!(mutation, Mutation::Create(_) | Mutation::SetAlias(Some(_)))
+        }
         Err(Failure::NotReady | Failure::Malformed(_)) => false,
         Err(_) => true,
     };

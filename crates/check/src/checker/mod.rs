@@ -6,8 +6,14 @@
 //!
 //! The checker does not report a correct history as wrong. Where a write with an unknown outcome
 //! leaves a row undetermined, it skips the comparison and counts that in the report.
+//!
+//! It resolves an alias at the watermark of a read or the commit of a write. The statistics of BM25
+//! may lag, so it compares the term frequencies of rows instead of predicting their scores. It does
+//! not judge the order of a hybrid search.
 
+mod aliases;
 mod envelope;
+mod groups;
 mod model;
 mod real_time;
 mod refusals;
@@ -17,6 +23,7 @@ mod search;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod text;
 mod writes;
 
 use std::time::Duration;
@@ -41,10 +48,11 @@ pub fn check_history(history: &History, clock_error: Duration) -> Report {
     report.add_to_statistic("operations", history.operations.len());
     envelope::check_envelopes(history, &acknowledged, &mut report);
     let writes = writes::resolve_writes(history, &acknowledged, &watermarks, &mut report);
-    let models = model::build_models(&writes, &mut report);
-    refusals::check_refusals(&writes, &models, &mut report);
+    let alias = aliases::AliasModel::build(&writes, &mut report);
+    let models = model::build_models(&writes, &alias, &mut report);
+    refusals::check_refusals(&writes, &models, &alias, &mut report);
     let report = report.merge(scan::check_scans(history, &models));
-    let mut report = report.merge(snapshot::check_snapshots(history, &models));
+    let mut report = report.merge(snapshot::check_snapshots(history, &models, &alias));
     search::check_recall(&mut report);
     report
 }

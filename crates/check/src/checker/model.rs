@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
+use super::aliases::AliasModel;
 use super::report::{Promise, Report};
 use super::writes::{Outcome, Write};
-use crate::history::{Mutation, RowChanges, Timestamp};
+use crate::history::{ALIAS, Mutation, RowChanges, Timestamp};
 use crate::rows::{Filter, Key, Metric, Version};
 
 /// A half-open interval of timestamps.
@@ -59,23 +60,59 @@ pub(super) struct CollectionModel {
 /// Replays `writes` in timestamp order. The result is keyed by collection number.
 pub(super) fn build_models(
     writes: &[Write<'_>],
+    alias: &AliasModel,
     report: &mut Report,
 ) -> BTreeMap<u8, CollectionModel> {
     let mut models = BTreeMap::<u8, CollectionModel>::new();
-    let mut committed = Vec::new();
     for write in writes {
-        let model = models.entry(write.first_copy.collection).or_default();
-        match write.outcome {
-            Outcome::Committed(timestamp) => committed.push((timestamp, write)),
-            Outcome::Unresolved { lower_bound } => {
-                model.add_uncertainty(write, lower_bound, writes)
-            }
-            Outcome::Refused => {}
+        models.entry(write.first_copy.collection).or_default();
+    }
+    let mut committed = Vec::new();
+    for write in writes
+        .iter()
+        .filter(|write| !matches!(write.mutation, Mutation::SetAlias(_)))
+    {
+        let name = write.first_copy.collection;
+        let lower_bound = match write.outcome {
+            Outcome::Committed(timestamp) => match alias.resolve(name, timestamp) {
+                Some(collection) => {
+                    committed.push((timestamp, collection, write));
+                    continue;
+                }
+                None => timestamp - 1,
+            },
+            Outcome::Unresolved { lower_bound } => lower_bound,
+            Outcome::Refused => continue,
+        };
+        for (_, model) in models
+            .iter_mut()
+            .filter(|&(&other, _)| [other, ALIAS].contains(&name))
+        {
+            model.add_uncertainty(write, lower_bound, writes);
         }
     }
-    committed.sort_unstable_by_key(|&(timestamp, _)| timestamp);
-    for (timestamp, write) in committed {
-        let model = models.entry(write.first_copy.collection).or_default();
+    committed.sort_unstable_by_key(|&(timestamp, ..)| timestamp);
+    for (timestamp, collection, write) in committed {
+        report.add_to_statistic(
+            "alias_writes_checked",
+            (write.first_copy.collection == ALIAS).into(),
+        );
+        if let Mutation::Rows(changes) = write.mutation
+            && let Some((other, conditions)) = changes.split_other_conditions()
+        {
+            report.add_to_statistic("other_collection_conditions_checked", 1);
+            if let Some(key) = models
+                .entry(other)
+                .or_default()
+                .find_failed_precondition(&conditions, timestamp)
+            {
+                let reason = format!(
+                    "the write committed at {timestamp}, but the condition on key {key} of collection {other} was false"
+                );
+                report.reject(Promise::Precondition, write.first_copy, reason);
+            }
+        }
+        let model = models.entry(collection).or_default();
         if let (Some(count), Mutation::Rows(changes)) = (write.deleted_count, write.mutation)
             && model.is_certain(timestamp)
         {
@@ -97,6 +134,11 @@ pub(super) fn build_models(
     models
 }
 
+fn may_share_collection(left: &Write<'_>, right: &Write<'_>) -> bool {
+    let names = [left, right].map(|write| write.first_copy.collection);
+    names[0] == names[1] || names.contains(&ALIAS)
+}
+
 impl CollectionModel {
     fn add_uncertainty(
         &mut self,
@@ -106,7 +148,9 @@ impl CollectionModel {
     ) {
         let changes = match write.mutation {
             Mutation::Rows(changes) => changes,
-            Mutation::RebuildIndex(_) => return,
+            Mutation::RebuildIndex(_) | Mutation::SetTextAttributes(_) | Mutation::SetAlias(_) => {
+                return;
+            }
             Mutation::Create(_) | Mutation::Drop => {
                 self.certain_through =
                     Some(lower_bound.min(self.certain_through.unwrap_or(u64::MAX)));
@@ -118,7 +162,7 @@ impl CollectionModel {
         if let Some(filter) = changes.delete_filter {
             for other in all_writes {
                 if let Mutation::Rows(other_changes) = other.mutation
-                    && other.first_copy.collection == write.first_copy.collection
+                    && may_share_collection(write, other)
                 {
                     let versions = other_changes.iterate_versions();
                     keys.extend(
@@ -153,7 +197,10 @@ impl CollectionModel {
                 ));
             }
             (_, None) => return Err((Promise::Snapshot, "the collection did not exist".into())),
-            (Mutation::RebuildIndex(_), Some(_)) => {}
+            (
+                Mutation::RebuildIndex(_) | Mutation::SetTextAttributes(_) | Mutation::SetAlias(_),
+                Some(_),
+            ) => {}
             (Mutation::Drop, Some(_)) => {
                 let incarnation = self.incarnations.last_mut().map(|(lifetime, _)| lifetime);
                 let newest_versions = self.versions.values_mut().filter_map(|row| row.last_mut());

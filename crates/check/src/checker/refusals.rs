@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 
+use super::aliases::AliasModel;
 use super::model::CollectionModel;
 use super::report::{Promise, Report};
 use super::writes::{Outcome, Write};
-use crate::history::{Failure, Mutation, Timestamp};
+use crate::history::{ALIAS, Failure, Mutation, RowChanges, Timestamp};
 
 pub(super) fn check_refusals(
     writes: &[Write<'_>],
     models: &BTreeMap<u8, CollectionModel>,
+    alias: &AliasModel,
     report: &mut Report,
 ) {
     let mut commits: Vec<_> = writes
@@ -31,13 +33,28 @@ pub(super) fn check_refusals(
         let Some((operation, failure)) = write.refusal else {
             continue;
         };
-        let model = &models[&operation.collection];
         let first = write.lowest_token;
         let next =
             commits.partition_point(|&(start, _)| start <= (operation.recorder, operation.end_us));
         let last = match commits.get(next) {
             Some(&((recorder, _), timestamp)) if recorder == operation.recorder => timestamp,
             _ => Timestamp::MAX - 1,
+        };
+        let collection = alias.resolve_throughout(operation.collection, first, last);
+        let Some(model) = collection
+            .filter(|&name| name != ALIAS)
+            .and_then(|name| models.get(&name))
+        else {
+            continue;
+        };
+        let holds_other_conditions = |changes: &RowChanges| {
+            changes
+                .split_other_conditions()
+                .is_none_or(|(other, conditions)| {
+                    models
+                        .get(&other)
+                        .is_some_and(|model| model.holds_preconditions(&conditions, first, last))
+                })
         };
         let incarnation = model
             .get_incarnation(first)
@@ -51,7 +68,8 @@ pub(super) fn check_refusals(
                 Promise::Contract
             }
             (Failure::FailedPrecondition, Mutation::Rows(changes))
-                if model.holds_preconditions(changes, first, last) =>
+                if model.holds_preconditions(changes, first, last)
+                    && holds_other_conditions(changes) =>
             {
                 Promise::Precondition
             }

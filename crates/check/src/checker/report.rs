@@ -11,7 +11,8 @@ use crate::history::Operation;
 const MAX_EXAMPLES_PER_PROMISE: usize = 3;
 const MAX_OPERATION_TEXT_BYTES: usize = 1500;
 
-/// A guarantee that a history can contradict. `docs/testing.md` gives the rule for each.
+/// A guarantee that a history can contradict. T is the timestamp of the token that was
+/// sent, and W is the watermark of the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Promise {
     /// P1: an acknowledged write survives.

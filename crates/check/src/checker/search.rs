@@ -2,11 +2,18 @@
 
 use std::collections::HashSet;
 
+use tidegate_core::RowKey;
+
+use super::groups::check_groups;
 use super::model::RowVersion;
 use super::report::{Promise, Report};
 use super::snapshot::Snapshot;
+use super::text::check_text_search;
 use crate::history::{Hit, Search, SearchTarget, Timestamp};
-use crate::rows::{Key, Metric, QueryVector, generate_vector, get_score_tolerance};
+use crate::rows::{
+    Key, Metric, QueryVector, format_id, generate_workload_vector, get_score_tolerance,
+    get_vector_seed,
+};
 
 /// Recall is judged only on at least this many searches.
 const MIN_RECALL_SEARCHES: u64 = 1000;
@@ -29,7 +36,7 @@ impl Candidates {
             .collect();
         let vectors = versions
             .iter()
-            .flat_map(|(row, _)| generate_vector(row.vector, first.dimension));
+            .flat_map(|(row, _)| generate_workload_vector(row.vector, first.dimension));
         Self {
             vectors: vectors.collect(),
             versions,
@@ -91,6 +98,9 @@ pub(super) fn check_search(
     candidates: &Candidates,
     report: &mut Report,
 ) {
+    if let (_, _, Some(text)) = search.target.to_fields() {
+        return check_text_search(snapshot, search, text, hits, candidates, report);
+    }
     let Some(query) = resolve_target(snapshot, search.target, report) else {
         return;
     };
@@ -110,7 +120,22 @@ pub(super) fn check_search(
         }),
     };
     check_hits(snapshot, &ranking, hits, report);
-    check_own_rows(snapshot, &ranking, report);
+    if search.grouping.is_some() {
+        let is_better = |(_, vector): (&RowVersion, &[f32]), (hit, _): (&Hit, &RowVersion)| {
+            ranking.compute_similarity(vector)
+                > metric.to_similarity(hit.score) + get_score_tolerance(hit.score)
+        };
+        let is_eligible = |row: &RowVersion| ranking.passes_filter(row);
+        return check_groups(
+            snapshot,
+            (search, hits),
+            candidates,
+            is_eligible,
+            is_better,
+            report,
+        );
+    }
+    check_own_rows(snapshot, &ranking, hits, report);
 
     let mut missed = candidates
         .iterate_live(snapshot)
@@ -199,6 +224,9 @@ fn resolve_target(
     let key = match target {
         SearchTarget::Vector(vector) => return Some(vector.generate(snapshot.dimension)),
         SearchTarget::Row(key) => key,
+        SearchTarget::Text(_) | SearchTarget::Hybrid(..) => {
+            unreachable!("{target:?} has its own check")
+        }
     };
     if !snapshot.model.is_row_certain(key, snapshot.watermark) {
         return None;
@@ -211,7 +239,7 @@ fn resolve_target(
             report,
         );
     }
-    row.map(|row| generate_vector(row.vector, snapshot.dimension))
+    row.map(|row| generate_workload_vector(row.vector, snapshot.dimension))
 }
 
 fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], report: &mut Report) {
@@ -223,7 +251,7 @@ fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], repo
             report,
         );
     }
-    let is_well_formed = hits.len() <= search.k as usize
+    let is_well_formed = hits.len() <= search.get_max_hit_count()
         && hits.is_sorted_by_key(|hit| -metric.to_similarity(hit.score))
         && hits
             .iter()
@@ -247,7 +275,7 @@ fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], repo
         else {
             continue;
         };
-        let vector = generate_vector(row.vector, snapshot.dimension);
+        let vector = generate_workload_vector(row.vector, snapshot.dimension);
         let expected = metric.compute_score(&ranking.query, &vector);
         if hit.score.is_nan() || (hit.score - expected).abs() > get_score_tolerance(expected) {
             let reason = format!("{row:?} has score {expected}, not {}", hit.score);
@@ -263,14 +291,43 @@ fn check_hits(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, hits: &[Hit], repo
     }
 }
 
-fn check_own_rows(snapshot: &Snapshot<'_>, ranking: &Ranking<'_>, report: &mut Report) {
-    for &key in &ranking.search.own_keys {
-        if snapshot.model.is_row_certain(key, snapshot.watermark)
-            && let Some(row) = snapshot.model.get_live_version(key, snapshot.watermark)
+fn check_own_rows(
+    snapshot: &Snapshot<'_>,
+    ranking: &Ranking<'_>,
+    hits: &[Hit],
+    report: &mut Report,
+) {
+    let get_certain_row = |key| {
+        let row = snapshot.model.get_live_version(key, snapshot.watermark);
+        row.filter(|_| snapshot.model.is_row_certain(key, snapshot.watermark))
+    };
+    // Scores are compared with a tolerance, so only rows with equal vectors certainly tie.
+    let find_tied_hit = |own_row: &RowVersion| {
+        let named_rows = ranking.search.named_rows.as_ref()?;
+        hits.iter()
+            .filter_map(|hit| get_certain_row(hit.key))
+            .filter(|row| get_vector_seed(row.vector) == get_vector_seed(own_row.vector))
+            .find(|row| !named_rows.contains(&RowKey::from_id(&format_id(row.key)).0))
+    };
+    for row in ranking
+        .search
+        .own_keys
+        .iter()
+        .filter_map(|&key| get_certain_row(key))
+    {
+        report.add_to_statistic("own_rows_checked", 1);
+        if ranking.is_missed(
+            row,
+            &generate_workload_vector(row.vector, snapshot.dimension),
+        ) {
+            let reason = format!("own row {row:?} beats the k-th hit");
+            snapshot.reject(Promise::OwnWrite, reason, report);
+        } else if ranking.passes_filter(row)
+            && let Some(tied_row) = find_tied_hit(row)
         {
-            report.add_to_statistic("own_rows_checked", 1);
-            if ranking.is_missed(row, &generate_vector(row.vector, snapshot.dimension)) {
-                let reason = format!("own row {row:?} beats the k-th hit");
+            report.add_to_statistic("own_row_ties_checked", 1);
+            if !ranking.returned_keys.contains(&row.key) {
+                let reason = format!("own row {row:?} ties the hit {tied_row:?}");
                 snapshot.reject(Promise::OwnWrite, reason, report);
             }
         }

@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
 
+use super::aliases::AliasModel;
 use super::model::{CollectionModel, RowVersion};
 use super::report::{Promise, Report};
 use super::search::{Candidates, check_search};
 use crate::history::{
-    AnswerBody, Exchange, History, Operation, Query, Row, ScanPage, SearchTarget, Timestamp,
+    ALIAS, AnswerBody, Exchange, History, Operation, Query, Row, ScanPage, SearchTarget, Timestamp,
 };
-use crate::rows::{Filter, Key, Metric, Version, compute_vector_checksum, generate_vector};
+use crate::rows::{
+    Filter, Key, Metric, Version, compute_vector_checksum, generate_workload_vector,
+};
 
 /// Reads with adjacent watermarks share one list of candidate rows and are checked on one thread.
 const READS_PER_CHUNK: usize = 1024;
@@ -21,12 +24,18 @@ pub(super) struct Snapshot<'history> {
     pub model: &'history CollectionModel,
     pub watermark: Timestamp,
     pub dimension: usize,
+    /// Never the number of an existing alias.
+    collection: u8,
     is_read_back: bool,
     query: &'history Query,
     body: &'history AnswerBody,
 }
 
-pub(super) fn check_snapshots(history: &History, models: &BTreeMap<u8, CollectionModel>) -> Report {
+pub(super) fn check_snapshots(
+    history: &History,
+    models: &BTreeMap<u8, CollectionModel>,
+    alias: &AliasModel,
+) -> Report {
     let never_written = CollectionModel::default();
     let mut snapshots: Vec<_> = history
         .operations
@@ -36,21 +45,25 @@ pub(super) fn check_snapshots(history: &History, models: &BTreeMap<u8, Collectio
                 options,
                 query,
                 result: Ok(answer),
-            } => Some(Snapshot {
-                operation,
-                model: models.get(&operation.collection).unwrap_or(&never_written),
-                watermark: answer.watermark?,
-                dimension: history.dimension,
-                is_read_back: options.is_read_back,
-                query,
-                body: &answer.body,
-            }),
+            } => {
+                let collection = alias.resolve(operation.collection, answer.watermark?)?;
+                Some(Snapshot {
+                    operation,
+                    collection,
+                    model: models.get(&collection).unwrap_or(&never_written),
+                    watermark: answer.watermark?,
+                    dimension: history.dimension,
+                    is_read_back: options.is_read_back,
+                    query,
+                    body: &answer.body,
+                })
+            }
             _ => None,
         })
         .collect();
-    snapshots.sort_by_key(|snapshot| (snapshot.operation.collection, snapshot.watermark));
+    snapshots.sort_by_key(|snapshot| (snapshot.collection, snapshot.watermark));
     let chunks: Vec<_> = snapshots
-        .chunk_by(|left, right| left.operation.collection == right.operation.collection)
+        .chunk_by(|left, right| left.collection == right.collection)
         .flat_map(|collection| collection.chunks(READS_PER_CHUNK))
         .collect();
     chunks
@@ -75,6 +88,10 @@ impl<'history> Snapshot<'history> {
             return report.add_to_statistic("reads_skipped_as_uncertain", 1);
         }
         report.add_to_statistic("reads_checked", 1);
+        report.add_to_statistic(
+            "alias_reads_checked",
+            (self.operation.collection == ALIAS).into(),
+        );
         let Some((lifetime, metric)) = self.model.get_incarnation(self.watermark) else {
             if *self.body != AnswerBody::NotFound {
                 self.reject(
@@ -232,7 +249,10 @@ impl<'history> Snapshot<'history> {
         if let Some(version) =
             self.check_version(row.key, row.commit_timestamp, Some(row.attributes), report)
             && row.vector_checksum
-                != compute_vector_checksum(&generate_vector(version.vector, self.dimension))
+                != compute_vector_checksum(&generate_workload_vector(
+                    version.vector,
+                    self.dimension,
+                ))
         {
             self.reject(
                 Promise::Snapshot,

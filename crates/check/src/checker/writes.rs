@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use super::real_time::RevealedTimestamps;
 use super::report::{Promise, Report};
 use crate::history::{
-    AnswerBody, Exchange, Failure, History, Mutation, Operation, Query, Timestamp,
+    ALIAS, AnswerBody, Exchange, Failure, History, Mutation, Operation, Query, Timestamp,
 };
 use crate::rows::{Key, Version};
 
@@ -234,7 +234,10 @@ fn raise_lower_bounds(history: &History, writes: &mut [Write<'_>]) {
     for (index, write) in writes.iter().enumerate() {
         let collection = write.first_copy.collection;
         match write.mutation {
-            Mutation::Create(_) | Mutation::RebuildIndex(_) => {}
+            Mutation::Create(_)
+            | Mutation::RebuildIndex(_)
+            | Mutation::SetTextAttributes(_)
+            | Mutation::SetAlias(_) => {}
             Mutation::Drop => {
                 dropped_collections.insert(collection);
             }
@@ -252,22 +255,27 @@ fn raise_lower_bounds(history: &History, writes: &mut [Write<'_>]) {
             }
         }
     }
-    unresolved_by_row
-        .retain(|row, _| !removable_rows.contains(row) && !dropped_collections.contains(&row.0));
-
+    let unresolved_keys: HashSet<Key> = unresolved_by_row.keys().map(|&(_, key)| key).collect();
     for write in writes.iter() {
         let Mutation::Rows(changes) = write.mutation else {
             continue;
         };
         for (key, version) in changes.iterate_versions() {
-            let row = (write.first_copy.collection, key);
-            if unresolved_by_row.contains_key(&row)
+            if unresolved_keys.contains(&key)
                 && delete_filters.iter().any(|filter| filter.matches(version))
             {
-                unresolved_by_row.remove(&row);
+                removable_rows.insert((write.first_copy.collection, key));
             }
         }
     }
+    // A write through the alias may have changed any collection.
+    unresolved_by_row.retain(|&(collection, key), _| {
+        collection != ALIAS
+            && !dropped_collections.contains(&collection)
+            && [collection, ALIAS]
+                .iter()
+                .all(|&name| !removable_rows.contains(&(name, key)))
+    });
 
     for operation in &history.operations {
         let Exchange::Read {

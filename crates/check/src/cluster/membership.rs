@@ -27,18 +27,24 @@ impl LocalCluster {
     pub(super) fn find_spare_port(&self, offset: u32) -> Result<u16> {
         let is_unused = |port: &u16| {
             let suffix = format!(":{port}");
-            (self.nodes.iter()).all(|node| !node.description.url.ends_with(&suffix))
+            self.nodes
+                .iter()
+                .all(|node| !node.description.url.ends_with(&suffix))
         };
         let ports = &self.reservation.ports;
         let candidates = ports.clone().cycle().skip(offset as usize);
-        (candidates.take(ports.len()).find(is_unused)).context("the cluster's ports are all in use")
+        candidates
+            .take(ports.len())
+            .find(is_unused)
+            .context("the cluster's ports are all in use")
     }
 
     /// Puts `node` at `index`, and gives the index nodes the present log nodes as seeds.
     pub fn replace_node(&mut self, index: usize, node: Node) -> Result<()> {
         self.nodes[index] = node;
         let seeds = self.list_seed_urls().join(",");
-        (self.nodes[self.replica_count..].iter_mut())
+        self.nodes[self.replica_count..]
+            .iter_mut()
             .try_for_each(|node| node.description.set_flag("--seeds", seeds.clone()))
     }
 
@@ -116,7 +122,7 @@ impl LocalCluster {
     }
 
     /// Repeats a request, at one running node after another, until it succeeds.
-    pub(super) async fn send_admin_request(
+    pub(crate) async fn send_admin_request(
         &self,
         method: Method,
         path: &str,

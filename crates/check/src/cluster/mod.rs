@@ -77,7 +77,7 @@ pub struct LocalCluster {
     pub replica_count: usize,
     /// Above the number of every replica that has been retired.
     next_replica: u32,
-    launcher: Child,
+    launcher: Option<Child>,
     reservation: PortReservation,
 }
 
@@ -125,14 +125,19 @@ impl LocalCluster {
             .with_context(|| format!("cannot run {:?}", options.binary))?;
         let mut cluster = Self {
             nodes: Vec::new(),
-            launcher,
+            launcher: Some(launcher),
             replica_count: options.replica_count,
             next_replica: options.replica_count as u32,
             reservation,
         };
 
         let text = wait_until("cluster.json", async || {
-            match cluster.launcher.try_wait()? {
+            match cluster
+                .launcher
+                .as_mut()
+                .context("no launcher")?
+                .try_wait()?
+            {
                 Some(_) => Ok(None),
                 None => Ok(Some(fs::read(directory.join("cluster.json"))?)),
             }
@@ -152,6 +157,27 @@ impl LocalCluster {
         Ok(cluster)
     }
 
+    /// Returns a cluster that was stopped in `directory`, once its ports are free. They must start
+    /// where those of a [`PortReservation`] do.
+    pub async fn from_stopped_nodes(nodes: Vec<NodeDescription>, directory: &Path) -> Result<Self> {
+        let (_, first_port) = nodes[0]
+            .url
+            .rsplit_once(':')
+            .context("the URL has no port")?;
+        let reservation = PortReservation::wait_for_block(first_port.parse()?).await?;
+        let replica_count = nodes.iter().filter(|node| !node.is_index_node()).count();
+        let nodes = nodes
+            .into_iter()
+            .map(|node| Node::from_stopped(node, directory));
+        Ok(Self {
+            nodes: nodes.collect::<Result<_>>()?,
+            replica_count,
+            next_replica: replica_count as u32,
+            launcher: None,
+            reservation,
+        })
+    }
+
     /// Returns the connections to every node.
     pub fn list_endpoints(&self) -> Vec<Arc<Endpoint>> {
         self.nodes
@@ -169,7 +195,8 @@ impl LocalCluster {
     pub fn check_logs(&self) -> Result<()> {
         for node in &self.nodes {
             let log = node.read_log();
-            if let Some(line) = log.lines().find(|line| line.contains("checksum mismatch")) {
+            let mut new_lines = log.lines().skip(node.accepted_line_count);
+            if let Some(line) = new_lines.find(|line| line.contains("checksum mismatch")) {
                 bail!(
                     "node {} found rows that differ:\n{line}",
                     node.description.id
@@ -242,7 +269,10 @@ impl LocalCluster {
     pub async fn reboot_nodes(&mut self, indexes: &[usize]) -> Result<()> {
         self.kill_nodes(indexes).await?;
         for &index in indexes {
-            (self.nodes[index].list_flush_records()?.iter()).try_for_each(fs::remove_file)?;
+            self.nodes[index]
+                .list_flush_records()?
+                .iter()
+                .try_for_each(fs::remove_file)?;
         }
         Ok(())
     }
@@ -305,9 +335,11 @@ async fn check_health(node: &Node) -> Result<()> {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.nodes.clear();
-        if let Ok(None) = self.launcher.try_wait() {
-            let _ = kill(Pid::from_raw(self.launcher.id() as i32), Signal::SIGTERM);
-            let _ = self.launcher.wait();
+        if let Some(launcher) = &mut self.launcher
+            && let Ok(None) = launcher.try_wait()
+        {
+            let _ = kill(Pid::from_raw(launcher.id() as i32), Signal::SIGTERM);
+            let _ = launcher.wait();
         }
     }
 }

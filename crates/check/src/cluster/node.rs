@@ -47,7 +47,7 @@ impl NodeDescription {
     }
 
     /// Replaces the value of `flag` in the command.
-    pub(super) fn set_flag(&mut self, flag: &str, value: String) -> Result<()> {
+    pub fn set_flag(&mut self, flag: &str, value: String) -> Result<()> {
         let position = self.command.iter().position(|argument| argument == flag);
         self.command[position.with_context(|| format!("the command lacks {flag}"))? + 1] = value;
         Ok(())
@@ -71,6 +71,8 @@ pub struct Node {
     is_paused: bool,
     injected_faults: Map<String, Value>,
     log_path: PathBuf,
+    /// The lines at the start of the log in which a checksum mismatch is expected.
+    pub(super) accepted_line_count: usize,
     environment: Vec<(String, PathBuf)>,
     credentials: CredentialArgs,
 }
@@ -88,10 +90,17 @@ impl Node {
             is_paused: false,
             injected_faults: Map::new(),
             log_path: directory.join(format!("{}.log", description.id)),
+            accepted_line_count: 0,
             description,
             environment,
             credentials,
         })
+    }
+
+    pub(super) fn from_stopped(description: NodeDescription, directory: &Path) -> Result<Self> {
+        let mut node = Self::adopt(description, directory, Vec::new(), Default::default())?;
+        node.process = Process::Stopped;
+        Ok(node)
     }
 
     /// Starts a node that belongs to no cluster yet, with this node's role, settings and zone.
@@ -110,7 +119,10 @@ impl Node {
             ("r", "--replica")
         };
         description.id = format!("{id_prefix}{number}");
-        let (scheme_and_host, _) = (self.description.url.rsplit_once(':'))
+        let (scheme_and_host, _) = self
+            .description
+            .url
+            .rsplit_once(':')
             .with_context(|| format!("url {} has no port", self.description.url))?;
         description.url = format!("{scheme_and_host}:{port}");
         description.data_dir.set_file_name(&description.id);
@@ -172,6 +184,11 @@ impl Node {
     /// Returns everything that the node has logged, across restarts.
     pub fn read_log(&self) -> String {
         String::from_utf8_lossy(&fs::read(&self.log_path).unwrap_or_default()).into_owned()
+    }
+
+    /// Makes the checksum mismatches that the node has logged so far no failure.
+    pub(crate) fn accept_logged_mismatches(&mut self) {
+        self.accepted_line_count = self.read_log().lines().count();
     }
 
     /// Returns the files in shared memory that name this node's log directory.

@@ -31,21 +31,31 @@ pub struct PortReservation {
 impl PortReservation {
     /// Reserves ports for at least `node_count` nodes.
     pub fn new(node_count: usize) -> Result<Self> {
-        let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         let port_count = u16::try_from(node_count)?.saturating_add(PORTS_PER_BLOCK / 2);
         let port_count = port_count
             .div_ceil(PORTS_PER_BLOCK)
             .saturating_mul(PORTS_PER_BLOCK);
         let ephemeral_range = read_ephemeral_range().unwrap_or(DEFAULT_EPHEMERAL_RANGE);
-        let reserve = |candidate: Range<u16>| {
-            let _listener = bind_port(candidate.start).ok()?;
-            let ports = candidate.start + 1..candidate.end;
-            let is_free = ports.clone().all(|port| probe_port(port).is_ok());
-            is_free.then_some(Self { ports, _listener })
-        };
-        (list_candidates(port_count, &ephemeral_range).into_iter())
-            .find_map(reserve)
+        list_candidates(port_count, &ephemeral_range)
+            .into_iter()
+            .find_map(Self::try_reserve)
             .with_context(|| format!("no {port_count} consecutive ports are free"))
+    }
+
+    /// Waits to reserve the block whose [`ports`](Self::ports) start at `first_port`.
+    pub(super) async fn wait_for_block(first_port: u16) -> Result<Self> {
+        let block = first_port - 1..first_port - 1 + PORTS_PER_BLOCK;
+        crate::wait::wait_until("free ports", async || {
+            Self::try_reserve(block.clone()).with_context(|| format!("{block:?} is in use"))
+        })
+        .await
+    }
+
+    fn try_reserve(candidate: Range<u16>) -> Option<Self> {
+        let _listener = TcpListener::bind((Ipv4Addr::LOCALHOST, candidate.start)).ok()?;
+        let ports = candidate.start + 1..candidate.end;
+        let is_free = ports.clone().all(|port| probe_port(port).is_ok());
+        is_free.then_some(Self { ports, _listener })
     }
 }
 

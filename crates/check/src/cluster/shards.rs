@@ -32,10 +32,10 @@ impl LocalCluster {
                 .iter()
                 .filter(|node| node.is_running())
             {
-                status = (node
+                status = node
                     .endpoint
-                    .send_control(Method::GET, SHARDS_PATH, Value::Null))
-                .await?;
+                    .send_control(Method::GET, SHARDS_PATH, Value::Null)
+                    .await?;
                 ensure!(status["is_settled"] == true, "the shards are {status}");
             }
             Ok(status)
@@ -45,7 +45,9 @@ impl LocalCluster {
 
     /// Starts an index node with an unused number, in the replica of the index node at `index`.
     pub fn start_spare_index_node(&self, index: usize) -> Result<Node> {
-        let numbers = (self.nodes.iter())
+        let numbers = self
+            .nodes
+            .iter()
             .filter_map(|node| node.description.id.strip_prefix('i')?.parse::<u32>().ok());
         let number = numbers.max().context("the cluster has no index node")? + 1;
         let port = self.find_spare_port(number)?;

@@ -23,9 +23,15 @@ impl Runner {
         for _ in 0..EXPIRING_WRITE_COUNT {
             let (path, write) = (format!("{COLLECTION_PATH}/write"), build_write(1, 0));
             // Whatever becomes of a write that times out, it must leave no capacity reserved.
-            let _ = (leader.send_json(Method::POST, &path, write, PROGRESS_TIMEOUT)).await;
+            let _ = leader
+                .send_json(Method::POST, &path, write, PROGRESS_TIMEOUT)
+                .await;
         }
-        let probes = (self.cluster.nodes.iter()).map(|node| probe_node(&node.endpoint));
+        let probes = self
+            .cluster
+            .nodes
+            .iter()
+            .map(|node| probe_node(&node.endpoint));
         try_join_all(probes).await.map(drop)
     }
 }
@@ -60,7 +66,8 @@ async fn send_until_success(
     let path = format!("{COLLECTION_PATH}{suffix}");
     wait_until(
         &format!("{method} {}{path}", endpoint.get_url()),
-        async || match (endpoint.send_json(method.clone(), &path, body.clone(), PROGRESS_TIMEOUT))
+        async || match endpoint
+            .send_json(method.clone(), &path, body.clone(), PROGRESS_TIMEOUT)
             .await
         {
             Ok(Reply::Success(response)) => Ok(response),

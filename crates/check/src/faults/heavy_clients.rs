@@ -33,7 +33,9 @@ impl ClockJumps {
         write: impl Future<Output = tidegate_core::Result<T>>,
     ) -> Result<Option<T>> {
         let initial_count = self.0.load(Ordering::SeqCst);
-        let result = (write.await).inspect_err(|error| eprintln!("a heavy write failed: {error}"));
+        let result = write
+            .await
+            .inspect_err(|error| eprintln!("a heavy write failed: {error}"));
         let has_overlap = initial_count % 2 == 1 || self.0.load(Ordering::SeqCst) != initial_count;
         match result {
             Err(error) if has_overlap && error.code == ErrorCode::RequestExpired => Ok(None),
@@ -48,13 +50,16 @@ impl Runner {
         &self,
         indexes: impl IntoIterator<Item = usize>,
     ) -> Result<Session> {
-        let urls = (indexes.into_iter()).map(|index| self.cluster.nodes[index].endpoint.get_url());
+        let urls = indexes
+            .into_iter()
+            .map(|index| self.cluster.nodes[index].endpoint.get_url());
         Ok(Client::new(urls, ClientOptions::default())?.create_session())
     }
 
     /// The clients repeat their requests until one succeeds, so the cluster must be healthy.
     pub(super) async fn wait_for_heavy_clients(&mut self) -> Result<()> {
-        while let Some(result) = (timeout(COMPLETION_TIMEOUT, self.heavy_clients.join_next()).await)
+        while let Some(result) = timeout(COMPLETION_TIMEOUT, self.heavy_clients.join_next())
+            .await
             .context("heavy requests still fail in the healed cluster")?
         {
             self.note_event(result?.context("a heavy request failed its check")?);

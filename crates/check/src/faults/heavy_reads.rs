@@ -61,9 +61,12 @@ impl Runner {
         let addresses =
             Vec::from_iter(urls.filter_map(|url| Some(url.split_once("://")?.1.to_owned())));
         self.heavy_clients.spawn(async move {
-            let targets = (addresses.iter())
+            let targets = addresses
+                .iter()
                 .flat_map(|address| INCOMPLETE_PREFIXES.map(|prefix| (address, prefix)));
-            let sockets = (targets.cycle().take(SILENT_SOCKET_COUNT))
+            let sockets = targets
+                .cycle()
+                .take(SILENT_SOCKET_COUNT)
                 .map(|(address, prefix)| hold_socket(address, prefix));
             let sockets = Vec::from_iter(sockets);
             let socket_count = join_all(sockets).await.iter().flatten().count();
@@ -130,7 +133,9 @@ async fn repeat_heavy_read(session: &Session, row: u64) -> Result<usize> {
         if let Ok(result) = timeout(response_timeout, session.read(request.clone())).await
             && let Some(response) = allow_outage(result)?
         {
-            let correct_count = (response.results.iter())
+            let correct_count = response
+                .results
+                .iter()
                 .filter(|result| result.hits.len() == MAX_K && result.hits[0].id == row.to_string())
                 .count();
             ensure!(

@@ -38,10 +38,10 @@ impl Runner {
         }
         let retry_session = self.create_session(0..self.cluster.nodes.len())?;
         let mut rng = StdRng::seed_from_u64(writers[0].1.into());
-        let (jumps, requires_count) = (self.clock_jumps.clone(), self.version_1_binary.is_none());
+        let jumps = self.clock_jumps.clone();
         let (retry, started_at) = (self.heavy_write_retry.clone(), Instant::now());
         self.heavy_clients.spawn(async move {
-            let write = |session, group| write_group(session, group, &jumps, requires_count);
+            let write = |session, group| write_group(session, group, &jumps);
             let writes = Vec::from_iter(writers.iter().map(|writer| write(&writer.0, writer.1)));
             let outcomes = try_join_all(writes).await?;
             let mut retry_count = 0;
@@ -64,12 +64,7 @@ impl Runner {
 }
 
 /// Upserts, updates and deletes the rows of `group`. Returns whether all three were acknowledged.
-async fn write_group(
-    session: &Session,
-    group: u32,
-    jumps: &ClockJumps,
-    requires_deleted_count: bool,
-) -> Result<bool> {
+async fn write_group(session: &Session, group: u32, jumps: &ClockJumps) -> Result<bool> {
     let creation = session.create_collection(COLLECTION, DIMENSION as u32, Metric::L2);
     if jumps.send_write(creation).await?.is_none() {
         return Ok(false);
@@ -117,8 +112,7 @@ async fn write_group(
             return Ok(false);
         };
         ensure!(
-            (response.deleted_count)
-                .map_or(!requires_deleted_count, |count| count == deleted_count),
+            response.deleted_count == Some(deleted_count),
             "deleted_count is {:?}, expected {deleted_count}",
             response.deleted_count
         );

@@ -90,6 +90,14 @@ pub enum Fault {
     EarlierMembership,
     /// A victim's data directory is emptied, and the node is cut off early in its catch-up
     InterruptedRefill,
+    /// A victim with an outdated or empty directory is killed, paused or cut off in its state transfer
+    InterruptedTransfer,
+    /// The victims' flushes of the log do not end
+    DiskStall,
+    /// Every node reboots, and the others run `proceed-without` for the victims, which then return
+    ProceedWithout,
+    /// A row of a victim changes such that no CRC shows it, while the nodes that could outvote it are down
+    ChecksumDispute,
 }
 
 impl Fault {
@@ -108,6 +116,9 @@ impl Fault {
                 | MembershipChange
                 | EarlierMembership
                 | InterruptedRefill
+                | InterruptedTransfer
+                | ProceedWithout
+                | ChecksumDispute
         )
     }
 
@@ -118,7 +129,13 @@ impl Fault {
 
     /// Returns whether the first victim must be a log node.
     pub(super) fn needs_log_victim(self) -> bool {
-        self == Fault::MembershipChange || self.revives_membership()
+        matches!(
+            self,
+            Fault::MembershipChange
+                | Fault::InterruptedTransfer
+                | Fault::ProceedWithout
+                | Fault::ChecksumDispute
+        ) || self.revives_membership()
     }
 
     /// Returns whether the fault gives a node a log that ends in an earlier membership.
@@ -217,6 +234,12 @@ impl Runner {
                 self.set_faults(victims, json!({"is_disk_full": true}))
                     .await
             }
+            Fault::DiskStall => {
+                self.set_faults(victims, json!({"is_disk_stalled": true}))
+                    .await
+            }
+            Fault::ProceedWithout => self.proceed_without(victims).await,
+            Fault::ChecksumDispute => self.create_and_end_dispute(victims[0]).await,
             Fault::DiskLimit => {
                 self.set_faults(victims, json!({"available_disk_bytes": 0}))
                     .await
@@ -251,6 +274,7 @@ impl Runner {
                 self.restore_images(victims, image).await
             }
             Fault::InterruptedRefill => self.interrupt_refill(victims[0]).await,
+            Fault::InterruptedTransfer => self.interrupt_transfer(victims[0]).await,
             Fault::StaleQuorum => self.form_stale_quorum().await,
             Fault::MembershipChange => self.exchange_member(victims[0]).await,
             Fault::Reshard => {
@@ -340,7 +364,7 @@ impl Runner {
         Ok(())
     }
 
-    fn mark_durable(&self, index: usize) -> Result<()> {
+    pub(super) fn mark_durable(&self, index: usize) -> Result<()> {
         match &self.power_loss {
             Some(simulator) => simulator.mark_durable(&self.get_data_directory(index)),
             None => Ok(()),

@@ -78,7 +78,9 @@ impl Runner {
     }
 
     async fn finish_resizing(&mut self) -> Result<()> {
-        (self.workload.set_endpoints(self.cluster.list_endpoints())).await;
+        self.workload
+            .set_endpoints(self.cluster.list_endpoints())
+            .await;
         self.cluster.wait_until_healthy().await?;
         for index in 0..self.cluster.replica_count {
             self.cluster.update_seeds(index).await?;
@@ -120,7 +122,9 @@ impl Runner {
             self.restore_directory(index, source.as_deref())?;
             self.cluster.nodes[index].restart()?;
         }
-        sleep(ELECTION_WAIT).await;
+        // Rebooted nodes first wait this long for connections from unknown members.
+        const PEER_DISCOVERY_PERIOD: Duration = Duration::from_secs(4);
+        sleep(PEER_DISCOVERY_PERIOD + ELECTION_WAIT).await;
         Ok(())
     }
 
@@ -144,7 +148,8 @@ impl Runner {
         let node = &mut self.cluster.nodes[index];
         let status = wait_until("the refill to start", async || {
             node.inject_faults(json!({"blocked_inbound": []})).await?;
-            (node.inject_faults(json!({"blocked_inbound": peer_ids}))).await?;
+            node.inject_faults(json!({"blocked_inbound": peer_ids}))
+                .await?;
             sleep(REFILL_STEP_INTERVAL).await;
             let status = node.endpoint.get_status().await?;
             let indexes = status["indexes"].as_array();

@@ -7,10 +7,12 @@ mod heavy_reads;
 mod heavy_writes;
 mod inject;
 mod membership;
+mod operator;
 mod power_loss;
 mod recovery;
 mod runner;
 mod shards;
+mod transfer;
 mod upgrade;
 
 pub use inject::Fault;

@@ -1,6 +1,8 @@
 //! Simulates power loss on Linux: after SIGKILL, the writes that were not synced are undone.
 //!
 //! The nodes run with `power_loss.c` preloaded, which records how to undo each write.
+//!
+//! It does not undo the creation, renaming or removal of files. `crates/log/tests/power_loss` covers those.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -24,10 +24,6 @@ impl Runner {
         let get_zone = |index: usize| &self.cluster.nodes[index].description.zone;
         let mut stopped = voters.clone();
         stopped.retain(|&index| get_zone(index) == get_zone(voters[0]));
-        // A majority that includes a node of release 0.1.0 waits for every member.
-        let version_1_voters = self.list_version_1_voters();
-        stopped.retain(|index| !version_1_voters.contains(index));
-        stopped.splice(..0, version_1_voters);
         stopped.truncate((voters.len() - 1) / 2);
         voters.retain(|index| !stopped.contains(index));
         self.cluster.kill_nodes(&stopped).await?;
@@ -41,7 +37,9 @@ impl Runner {
                 true => self.drop_unsynced_writes(restarted).await?,
                 false => self.cluster.kill_nodes(restarted).await?,
             }
-            (restarted.iter()).try_for_each(|&index| self.cluster.nodes[index].restart())?;
+            restarted
+                .iter()
+                .try_for_each(|&index| self.cluster.nodes[index].restart())?;
             self.workload.wait_for_progress(30).await.context(event)?;
             self.note_event("the majority serves".into());
         }

@@ -6,6 +6,11 @@
 //!
 //! In a sharded cluster a fault hits log nodes, index nodes or both, and often a change of the shard
 //! map is in progress. Searches must continue while some replica has no victim.
+//!
+//! The leader is among the victims at least half of the time. Faults that destroy synced data hit only
+//! a minority of the log nodes, but any number of index nodes. The log retention is 1 MiB by default,
+//! so nodes often need a state transfer and crashes often interrupt checkpoints. At the end, every
+//! node must be a ready voter and must serve a small write, a large write and a search.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -54,8 +59,6 @@ pub(super) struct Runner {
     pub clock_jumps: ClockJumps,
     pub schedule: Schedule,
     pub initial_replica_count: usize,
-    /// The binary of release 0.1.0, until an upgrade from it has ended.
-    pub version_1_binary: Option<String>,
     start: Instant,
     events: Vec<String>,
     pub fault_counts: BTreeMap<Fault, u64>,
@@ -127,7 +130,6 @@ pub async fn run_upgrade(
         clock_jumps: ClockJumps::default(),
         schedule,
         initial_replica_count: cluster_options.replica_count,
-        version_1_binary: None,
         start: Instant::now(),
         events: Vec::new(),
         fault_counts: BTreeMap::new(),
@@ -170,7 +172,10 @@ impl Runner {
         let mut round_count = 0;
         let mut faults = self.schedule.faults.clone();
         if let Some(binary) = new_binary {
-            self.upgrade_nodes(binary, &faults).await?;
+            // Release 0.3.0 cannot inject this fault.
+            (self.schedule.faults).retain(|&fault| fault != Fault::DiskStall);
+            self.upgrade_nodes(binary).await?;
+            self.schedule.faults.clone_from(&faults);
         }
         self.workload.require_current_version();
         while round_count < faults.len() || self.start.elapsed() < self.schedule.minimum_duration {
@@ -299,7 +304,6 @@ impl Runner {
         if self.targets_earliest_members(fault) {
             victims = self.cluster.list_indexes_by_age();
         }
-        victims.retain(|&index| self.accepts_fault(index, fault));
         victims.truncate(self.rng.random_range(1..=maximum.max(1)));
         if fault.changes_shard_map() {
             victims.clear();
@@ -308,7 +312,6 @@ impl Runner {
                 victims.clear();
             }
             victims.extend(self.select_index_victims());
-            victims.retain(|&index| self.accepts_fault(index, fault));
         }
         self.note_event(format!("{fault:?} on {victims:?}, leader {leader:?}"));
         self.inject_fault(fault, &victims).await?;

@@ -29,7 +29,9 @@ impl Runner {
 
     /// Adds an index node and removes a random one, which may have been killed before.
     pub(super) async fn exchange_index_node(&mut self) -> Result<()> {
-        let index = (self.rng).random_range(self.cluster.replica_count..self.cluster.nodes.len());
+        let index = self
+            .rng
+            .random_range(self.cluster.replica_count..self.cluster.nodes.len());
         let is_stopped = self.rng.random();
         self.note_event(format!(
             "replacing node {index}; stopped first: {is_stopped}"

@@ -6,27 +6,25 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::Fault;
 use super::runner::Runner;
 use crate::cluster::{LocalCluster, Node};
 use crate::wait::wait_until;
 
 impl Runner {
-    /// Restarts the nodes with `binary` in random order. A round with one of `faults` follows each
+    /// Restarts the nodes with `binary` in random order. A round with a scheduled fault follows each
     /// restart, so the last one can coincide with the change of the cluster version. Each fault
     /// that has not occurred by then gets a round before the last restart.
-    pub(super) async fn upgrade_nodes(&mut self, binary: &Path, faults: &[Fault]) -> Result<()> {
-        let status = self.cluster.nodes[0].endpoint.get_status().await?;
-        if status["build"].is_null() {
-            self.version_1_binary = Some(self.cluster.nodes[0].description.command[0].clone());
-        }
+    pub(super) async fn upgrade_nodes(&mut self, binary: &Path) -> Result<()> {
         let is_outdated = |node: &Node| Path::new(&node.description.command[0]) != binary;
         // A round can add a node with the old binary, or remove one and so change the indexes.
         while self.cluster.nodes.iter().any(is_outdated) {
             let mut indexes = Vec::from_iter(0..self.cluster.nodes.len());
             indexes.shuffle(&mut self.rng);
             for index in indexes {
-                if (self.cluster.nodes.iter())
+                if self
+                    .cluster
+                    .nodes
+                    .iter()
                     .filter(|node| is_outdated(node))
                     .count()
                     == 1
@@ -34,17 +32,16 @@ impl Runner {
                     self.run_remaining_faults().await?;
                 }
                 if self.cluster.nodes.get(index).is_some_and(is_outdated) {
-                    self.upgrade_node(index, binary, faults).await?;
+                    self.upgrade_node(index, binary).await?;
                 }
             }
         }
         let version = self.cluster.wait_until_upgraded().await?;
         self.note_event(format!("the cluster is at version {version}"));
-        (self.schedule.faults, self.version_1_binary) = (faults.to_vec(), None);
         Ok(())
     }
 
-    async fn upgrade_node(&mut self, index: usize, binary: &Path, faults: &[Fault]) -> Result<()> {
+    async fn upgrade_node(&mut self, index: usize, binary: &Path) -> Result<()> {
         self.wait_for_recovery().await?;
         let is_killed = self.rng.random();
         self.note_event(format!("upgrading node {index}; killed: {is_killed}"));
@@ -52,8 +49,6 @@ impl Runner {
             self.cluster.nodes[index].kill().await?;
         }
         self.cluster.restart_with_binary(index, binary).await?;
-        let supported = faults.iter().filter(|&&fault| self.supports_fault(fault));
-        self.schedule.faults = supported.copied().collect();
         match self.schedule.faults.choose(&mut self.rng) {
             Some(&fault) => self.run_round(fault).await,
             None => Ok(()),
@@ -62,39 +57,11 @@ impl Runner {
 
     async fn run_remaining_faults(&mut self) -> Result<()> {
         for fault in self.schedule.faults.clone() {
-            if !self.fault_counts.contains_key(&fault) && self.supports_fault(fault) {
+            if !self.fault_counts.contains_key(&fault) {
                 self.run_round(fault).await?;
             }
         }
         Ok(())
-    }
-
-    fn is_version_1(&self, index: usize) -> bool {
-        self.version_1_binary.as_ref() == self.cluster.nodes[index].description.command.first()
-    }
-
-    /// Returns the indexes of the log nodes that run release 0.1.0.
-    pub(super) fn list_version_1_voters(&self) -> Vec<usize> {
-        Vec::from_iter((0..self.cluster.replica_count).filter(|&index| self.is_version_1(index)))
-    }
-
-    /// Returns whether the node at `index` can be a victim of `fault`. Release 0.1.0 has no space limits.
-    pub(super) fn accepts_fault(&self, index: usize, fault: Fault) -> bool {
-        !(matches!(fault, Fault::DiskLimit | Fault::MemoryLimit) && self.is_version_1(index))
-    }
-
-    /// Returns false if the remaining nodes of release 0.1.0 cannot inject `fault`, or do not recover from it.
-    fn supports_fault(&self, fault: Fault) -> bool {
-        let (old_count, voter_count) = (
-            self.list_version_1_voters().len(),
-            self.cluster.replica_count,
-        );
-        match fault {
-            Fault::DiskLimit | Fault::MemoryLimit => old_count < voter_count,
-            Fault::RestartWithZoneDown => 2 * old_count < voter_count,
-            Fault::LargeClockJump => old_count == 0,
-            _ => true,
-        }
     }
 }
 

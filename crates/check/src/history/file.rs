@@ -8,13 +8,14 @@ use anyhow::{Context, Result, ensure};
 
 use super::History;
 
-const HEADER: &[u8] = b"tidegate history 3\n";
+const HEADER: &[u8] = b"tidegate history 4\n";
 
 impl History {
     /// Fails if `path` cannot be written, so that a long recording is not lost at its end.
     pub fn check_destination(path: &Path) -> Result<()> {
         let file = File::options().create(true).append(true).open(path);
-        (file.map(drop)).with_context(|| format!("cannot write {}", path.display()))
+        file.map(drop)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Writes the history to `path` and synchronizes the file.

@@ -9,10 +9,13 @@ mod file;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Filter, Key, Metric, QueryVector, Version};
+use crate::rows::{Filter, GroupBy, Key, Metric, QueryText, QueryVector, Version};
 
 /// A commit timestamp or watermark.
 pub type Timestamp = u64;
+
+/// The number that stands for the alias in place of a collection. It is named like one.
+pub const ALIAS: u8 = 200;
 
 /// Everything that one or more recorders observed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,7 +67,7 @@ pub struct Operation {
     pub start_us: u64,
     /// Unix time just after the response arrived or the client timed out.
     pub end_us: u64,
-    /// The number of the collection.
+    /// The number of the collection, or [`ALIAS`].
     pub collection: u8,
     /// The timestamp in the token that was sent: T.
     pub sent_token: Option<Timestamp>,
@@ -112,6 +115,10 @@ pub enum Mutation {
     RebuildIndex(bool),
     /// Changes rows atomically.
     Rows(RowChanges),
+    /// Sets `text_attributes`, which changes no answer. The flag selects their order.
+    SetTextAttributes(bool),
+    /// Points [`ALIAS`] to a collection that is never dropped, or deletes it.
+    SetAlias(Option<u8>),
 }
 
 /// The body of a row write.
@@ -129,6 +136,8 @@ pub struct RowChanges {
     pub delete_filter: Option<Filter>,
     /// The commit timestamp that each of these rows must have, or 0 if it must be absent.
     pub conditions: Vec<(Key, Timestamp)>,
+    /// More conditions, on a collection that is never dropped.
+    pub other_conditions: Option<(u8, Vec<(Key, Timestamp)>)>,
     /// Gives the last upsert a wrong dimension, so that the server must refuse the whole write.
     pub is_invalid: bool,
     /// Sends the write without its `request_id`. Such a write has only one copy.
@@ -143,6 +152,31 @@ impl RowChanges {
         } else {
             &self.deletes
         }
+    }
+
+    /// Returns the collection of `other_conditions`, and a write to it that has only those.
+    pub fn split_other_conditions(&self) -> Option<(u8, Self)> {
+        let (collection, conditions) = self.other_conditions.clone()?;
+        Some((
+            collection,
+            Self {
+                conditions,
+                ..Self::default()
+            },
+        ))
+    }
+
+    /// Returns all conditions, each with its collection unless that is the write's.
+    pub fn iterate_conditions(&self) -> impl Iterator<Item = (Option<u8>, Key, Timestamp)> {
+        let others = self
+            .other_conditions
+            .iter()
+            .map(|(collection, conditions)| (Some(*collection), conditions));
+        let lists = std::iter::once((None, &self.conditions)).chain(others);
+        lists.flat_map(|(collection, list)| {
+            list.iter()
+                .map(move |&(key, commit)| (collection, key, commit))
+        })
     }
 
     /// Returns the rows that get a new version, by upsert or by update.
@@ -240,6 +274,22 @@ pub enum SearchTarget {
     Vector(QueryVector),
     /// The vector of a stored row, which is itself excluded.
     Row(Key),
+    /// A text, ranked by BM25.
+    Text(QueryText),
+    /// A vector and a text, with fused rankings.
+    Hybrid(QueryVector, QueryText),
+}
+
+impl SearchTarget {
+    /// Returns the fields `vector`, `id` and `text` of the request.
+    pub fn to_fields(self) -> (Option<QueryVector>, Option<Key>, Option<QueryText>) {
+        match self {
+            Self::Vector(vector) => (Some(vector), None, None),
+            Self::Row(key) => (None, Some(key), None),
+            Self::Text(text) => (None, None, Some(text)),
+            Self::Hybrid(vector, text) => (Some(vector), None, Some(text)),
+        }
+    }
 }
 
 /// The parameters of a search.
@@ -249,8 +299,10 @@ pub struct Search {
     pub target: SearchTarget,
     /// The worst score that a hit may have.
     pub score_threshold: Option<f32>,
-    /// The number of hits requested.
+    /// The number of hits or groups requested.
     pub k: u32,
+    /// `group_by` and `group_size`. A search with them has no `score_threshold`.
+    pub grouping: Option<(GroupBy, u32)>,
     /// The filter.
     pub filter: Option<Filter>,
     /// Whether `exact` is set.
@@ -259,6 +311,16 @@ pub struct Search {
     pub includes_attributes: bool,
     /// The rows that the token must name under P8, derived from the session's acknowledged writes.
     pub own_keys: Vec<Key>,
+    /// The hashed ids of all rows that the token names, which alone may win a tie against an own row.
+    /// `None` while a node may run a release that does not rank own rows first.
+    pub named_rows: Option<Vec<u64>>,
+}
+
+impl Search {
+    /// Returns the most hits that the search may have.
+    pub fn get_max_hit_count(&self) -> usize {
+        (self.k * self.grouping.map_or(1, |(_, size)| size)) as usize
+    }
 }
 
 /// A response that was served at a watermark.

@@ -35,6 +35,9 @@ impl ClientTransport {
             request::Body::Write(request) => self.write(request).await,
             request::Body::CreateCollection(request) => self.write(request).await,
             request::Body::DeleteCollection(request) => self.write(request).await,
+            request::Body::UpdateCollection(request) => self.write(request).await,
+            request::Body::SetAlias(request) => self.write(request).await,
+            request::Body::DeleteAlias(request) => self.write(request).await,
             request::Body::RebuildIndex(request) => self.write(request).await,
             other => unreachable!("the workload does not send {other:?}"),
         }

@@ -4,8 +4,10 @@ use serde_json::{Value, json};
 use tidegate_proto::{self as proto, request, response};
 
 use super::{Reply, Request, RequestBody, get_index_name};
-use crate::history::{Failure, Mutation, OnLag, Query, ReadOptions, Search, SearchTarget};
-use crate::rows::{Filter, Key, format_id, generate_attribute_update, generate_attributes};
+use crate::history::{Failure, Mutation, OnLag, Query, ReadOptions, Search};
+use crate::rows::{
+    Filter, Key, format_id, generate_attribute_update, generate_attributes, list_text_attributes,
+};
 
 fn format_ids(keys: &[Key]) -> Vec<String> {
     keys.iter().copied().map(format_id).collect()
@@ -21,6 +23,9 @@ pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
         } => {
             let request_id = request_id.map(|id| id.to_string()).unwrap_or_default();
             let options = proto::WriteOptions {
+                scope: String::new(),
+                arrival: None,
+                tokens: Vec::new(),
                 token,
                 request_id,
                 timeout_ms: Some(timeout_ms),
@@ -38,6 +43,7 @@ pub(super) fn encode_dump(request: &Request<'_>, options: &ReadOptions) -> proto
     proto::DumpRequest {
         collection: request.collection.to_owned(),
         options: Some(encode_read_options(options, token)),
+        ..Default::default()
     }
 }
 
@@ -59,9 +65,32 @@ fn encode_mutation(
                 collection,
                 dimension: request.dimension as u32,
                 metric: format!("{metric:?}").to_lowercase(),
+                vector_type: String::new(),
+                text_attributes: if request.has_text_index {
+                    list_text_attributes(false)
+                } else {
+                    Vec::new()
+                },
                 options,
             })
         }
+        &Mutation::SetTextAttributes(is_reversed) => {
+            let names = list_text_attributes(is_reversed);
+            request::Body::UpdateCollection(proto::UpdateCollectionRequest {
+                collection,
+                text_attributes: Some(proto::TextAttributes { names }),
+                options,
+            })
+        }
+        &Mutation::SetAlias(Some(target)) => request::Body::SetAlias(proto::SetAliasRequest {
+            name: collection,
+            collection: request.format_other_name(target),
+            options,
+        }),
+        Mutation::SetAlias(None) => request::Body::DeleteAlias(proto::DeleteAliasRequest {
+            name: collection,
+            options,
+        }),
         Mutation::Drop => request::Body::DeleteCollection(proto::DeleteCollectionRequest {
             collection,
             options,
@@ -86,9 +115,11 @@ fn encode_mutation(
             });
             let conditions =
                 changes
-                    .conditions
-                    .iter()
-                    .map(|&(key, commit_timestamp)| proto::Condition {
+                    .iterate_conditions()
+                    .map(|(collection, key, commit_timestamp)| proto::Condition {
+                        collection: collection
+                            .map(|number| request.format_other_name(number))
+                            .unwrap_or_default(),
                         id: format_id(key),
                         commit_timestamp,
                     });
@@ -126,6 +157,7 @@ fn encode_query(
             collection,
             ids: format_ids(keys),
             options,
+            ..Default::default()
         }),
         Query::Search(search) => {
             let proto::Query {
@@ -135,7 +167,11 @@ fn encode_query(
                 exact,
                 include_attributes,
                 id,
+                text,
                 score_threshold,
+                group_by,
+                group_size,
+                attribute_names,
             } = encode_search(search, request.dimension);
             request::Body::Search(proto::SearchRequest {
                 collection,
@@ -145,7 +181,11 @@ fn encode_query(
                 exact,
                 include_attributes,
                 id,
+                text,
                 score_threshold,
+                group_by,
+                group_size,
+                attribute_names,
                 options,
             })
         }
@@ -170,25 +210,32 @@ fn encode_query(
             filter: format_filter(page.filter),
             limit: Some(page.limit),
             cursor: page.cursor.clone().unwrap_or_default(),
-            include_vectors: None,
             options,
+            ..Default::default()
         }),
     }
 }
 
 fn encode_search(search: &Search, dimension: usize) -> proto::Query {
-    let (vector, id) = match search.target {
-        SearchTarget::Vector(vector) => (vector.generate(dimension), String::new()),
-        SearchTarget::Row(key) => (Vec::new(), format_id(key)),
-    };
+    let (vector, key, text) = search.target.to_fields();
     proto::Query {
-        vector,
-        id,
+        vector: vector.map_or_else(Vec::new, |vector| vector.generate(dimension)),
+        id: key.map(format_id).unwrap_or_default(),
+        text: text.map(|text| proto::TextQuery {
+            query: text.generate(),
+            weight: None,
+        }),
         k: search.k,
         filter: format_filter(search.filter),
         exact: search.is_exact,
         include_attributes: (!search.includes_attributes).then_some(false),
         score_threshold: search.score_threshold,
+        group_by: search
+            .grouping
+            .map_or("", |(group_by, _)| group_by.get_name())
+            .to_owned(),
+        group_size: search.grouping.map(|(_, size)| size),
+        attribute_names: None,
     }
 }
 
@@ -297,7 +344,9 @@ pub(super) fn decode_response(body: response::Body) -> Result<Reply, Failure> {
             (json!({"metric": metric}), settings.receipt)
         }
         response::Body::ListCollections(list) => {
-            let collections = (list.collections.iter())
+            let collections = list
+                .collections
+                .iter()
                 .map(|collection| json!({"name": collection.name, "metric": collection.metric}));
             (
                 json!({"collections": Value::from_iter(collections)}),

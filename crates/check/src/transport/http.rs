@@ -8,8 +8,10 @@ use serde_json::{Value, json};
 use tidegate_client::ConnectionOptions;
 
 use super::{Reply, Request, RequestBody, get_index_name};
-use crate::history::{Failure, Mutation, Query, ReadOptions, Search, SearchTarget};
-use crate::rows::{Filter, Key, format_id, generate_attribute_update, generate_attributes};
+use crate::history::{Failure, Mutation, Query, ReadOptions, Search};
+use crate::rows::{
+    Filter, Key, format_id, generate_attribute_update, generate_attributes, list_text_attributes,
+};
 
 pub(super) struct HttpTransport {
     url: String,
@@ -136,9 +138,16 @@ pub(super) fn encode_request(request: &Request<'_>) -> (Method, String, Value) {
         }
     };
     body["token"] = request.token.into();
+    let resource = match request.body {
+        RequestBody::Write {
+            mutation: Mutation::SetAlias(_),
+            ..
+        } => "aliases",
+        _ => "collections",
+    };
     (
         method,
-        format!("/v1/collections/{}{suffix}", request.collection),
+        format!("/v1/{resource}/{}{suffix}", request.collection),
         body,
     )
 }
@@ -153,12 +162,25 @@ fn encode_mutation(
     timeout_ms: u32,
 ) -> (Method, &'static str, Value) {
     match mutation {
-        Mutation::Create(metric) => (
+        Mutation::Create(metric) => {
+            let mut body = json!({"dimension": request.dimension, "metric": metric});
+            body["text_attributes"] = request
+                .has_text_index
+                .then(|| list_text_attributes(false))
+                .into();
+            (Method::PUT, "", body)
+        }
+        &Mutation::SetTextAttributes(is_reversed) => (
+            Method::PATCH,
+            "",
+            json!({"text_attributes": list_text_attributes(is_reversed)}),
+        ),
+        &Mutation::SetAlias(Some(target)) => (
             Method::PUT,
             "",
-            json!({"dimension": request.dimension, "metric": metric}),
+            json!({"collection": request.format_other_name(target)}),
         ),
-        Mutation::Drop => (Method::DELETE, "", json!({})),
+        Mutation::Drop | Mutation::SetAlias(None) => (Method::DELETE, "", json!({})),
         &Mutation::RebuildIndex(is_graph) => (
             Method::POST,
             "/rebuild",
@@ -176,10 +198,17 @@ fn encode_mutation(
                 let attributes = generate_attribute_update(version);
                 json!({"id": format_id(key), "attributes": attributes})
             });
-            let conditions = changes.conditions.iter().map(|&(key, commit)| {
-                let commit = commit.to_string();
-                json!({"id": format_id(key), "commit_timestamp": commit})
-            });
+            let conditions = changes
+                .iterate_conditions()
+                .map(|(collection, key, commit)| {
+                    let mut condition =
+                        json!({"id": format_id(key), "commit_timestamp": commit.to_string()});
+                    condition["collection"] = collection
+                        .map(|number| request.format_other_name(number))
+                        .into();
+                    remove_null_fields(&mut condition);
+                    condition
+                });
             let mut body = json!({
                 "upserts": upserts.collect::<Value>(),
                 "updates": updates.collect::<Value>(),
@@ -236,15 +265,17 @@ fn encode_query(request: &Request<'_>, query: &Query) -> (Method, &'static str, 
 fn encode_search(search: &Search, dimension: usize) -> Value {
     let mut body = json!({
         "k": search.k,
+        "group_by": search.grouping.map(|(group_by, _)| group_by.get_name()),
+        "group_size": search.grouping.map(|(_, size)| size),
         "filter": search.filter.map(Filter::to_json),
         "exact": search.is_exact.then_some(true),
         "include_attributes": (!search.includes_attributes).then_some(false),
         "score_threshold": search.score_threshold,
     });
-    match search.target {
-        SearchTarget::Vector(vector) => body["vector"] = vector.generate(dimension).into(),
-        SearchTarget::Row(key) => body["id"] = format_id(key).into(),
-    }
+    let (vector, key, text) = search.target.to_fields();
+    body["vector"] = vector.map(|vector| vector.generate(dimension)).into();
+    body["id"] = key.map(format_id).into();
+    body["text"] = text.map(|text| json!({"query": text.generate()})).into();
     remove_null_fields(&mut body);
     body
 }

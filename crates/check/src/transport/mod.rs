@@ -18,7 +18,7 @@ use serde_json::Value;
 use tidegate_client::CredentialArgs;
 
 use crate::history::{Failure, Mutation, Query, ReadOptions, RowChanges};
-use crate::rows::{Version, generate_vector};
+use crate::rows::{Version, generate_workload_vector};
 
 /// The timeout of requests that only observe or configure a node.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,6 +40,8 @@ pub struct Request<'request> {
     pub collection: &'request str,
     /// The dimension of the collection.
     pub dimension: usize,
+    /// Whether the collection is created with `text_attributes`.
+    pub has_text_index: bool,
     /// The session token.
     pub token: Option<&'request str>,
     /// The operation.
@@ -63,13 +65,19 @@ pub enum RequestBody<'request> {
 }
 
 impl Request<'_> {
+    /// Returns the name of collection `number` of the same run.
+    fn format_other_name(&self, number: u8) -> String {
+        let (prefix, _) = self.collection.rsplit_once('-').unwrap_or_default();
+        format!("{prefix}-{number}")
+    }
+
     /// Returns the vector to send for `version`, which is too long in the last row of an invalid write.
     fn build_vector(&self, changes: &RowChanges, version: Version) -> Vec<f32> {
         let is_last = changes
             .upserts
             .last()
             .is_some_and(|&(_, last)| last == version);
-        generate_vector(
+        generate_workload_vector(
             version,
             self.dimension + usize::from(changes.is_invalid && is_last),
         )

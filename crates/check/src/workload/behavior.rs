@@ -7,15 +7,17 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tidegate_core::ClusterVersion;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::WorkloadOptions;
-use super::generator::{Generator, VOLATILE_COLLECTION};
+use super::generator::{Generator, STABLE_COLLECTION_COUNT, VOLATILE_COLLECTION};
 use super::recorder::{Caller, Recorder};
+use super::text::{add_text_to_changes, add_text_to_query};
 use crate::history::{AnswerBody, Failure, Mutation, Query, ScanPage, Timestamp};
-use crate::rows::{Key, Metric, Version};
+use crate::rows::{Filter, GroupBy, Key, Metric, Version};
 
 /// Bounds the writes that are being retried during an outage, so that reads continue.
 const MAX_PENDING_WRITES: usize = 40;
@@ -25,6 +27,11 @@ const DROPS_PER_SECOND: f64 = 0.7;
 
 /// The mean number of steps per second that rebuild the index of a collection.
 const REBUILDS_PER_SECOND: f64 = 0.05;
+/// The same for the steps that set `text_attributes`, half of which rebuild the text index.
+const TEXT_REBUILDS_PER_SECOND: f64 = 0.4;
+
+/// The same for the steps that move or delete the alias.
+const ALIAS_CHANGES_PER_SECOND: f64 = 3.0;
 
 /// The mean number of steps per second that dump a collection.
 const DUMPS_PER_SECOND: f64 = 0.2;
@@ -65,13 +72,17 @@ impl Step {
         let mut rng = StdRng::seed_from_u64(seed);
         // The minimum of two draws makes low-numbered sessions busy enough to overlap themselves.
         let sessions = 0..context.options.sessions;
-        let caller = Caller {
+        let mut caller = Caller {
             session: rng
                 .random_range(sessions.clone())
                 .min(rng.random_range(sessions)),
             collection: Generator::draw_collection(&mut rng),
             sends_token: rng.random_bool(0.85),
+            uses_alias: false,
         };
+        caller.uses_alias = context.recorder.uses_version_4
+            && caller.collection != VOLATILE_COLLECTION
+            && rng.random_bool(0.1);
         Self {
             context,
             rng,
@@ -82,6 +93,7 @@ impl Step {
     /// Directs the step at `collection`, with the session's token.
     pub(super) fn with_collection(mut self, collection: u8) -> Self {
         (self.caller.collection, self.caller.sends_token) = (collection, true);
+        self.caller.uses_alias = false;
         self
     }
 
@@ -94,6 +106,17 @@ impl Step {
         } else if self.rng.random_bool(REBUILDS_PER_SECOND / rate) {
             let rebuild = Mutation::RebuildIndex(self.rng.random());
             let _ = self.retry_write(Uuid::now_v7(), &rebuild).await;
+        } else if self.context.recorder.uses_version_4
+            && self.rng.random_bool(TEXT_REBUILDS_PER_SECOND / rate)
+        {
+            let mutation = Mutation::SetTextAttributes(self.rng.random());
+            let _ = self.retry_write(Uuid::now_v7(), &mutation).await;
+        } else if self.context.recorder.uses_version_4
+            && self
+                .rng
+                .random_bool((ALIAS_CHANGES_PER_SECOND / rate).min(0.05))
+        {
+            self.change_alias().await;
         } else if self.rng.random_bool(DUMPS_PER_SECOND / rate) {
             self.read(Query::Dump).await;
         } else if self.rng.random_bool(0.35) {
@@ -109,7 +132,30 @@ impl Step {
         }
     }
 
-    async fn read(&mut self, query: Query) -> Option<AnswerBody> {
+    /// Gives half of the filters a nested path, once the cluster version has them.
+    fn nest_filter(&mut self, filter: &mut Option<Filter>) {
+        let version = self.context.recorder.get_version(Uuid::max());
+        if filter.is_some() && version >= ClusterVersion::V4 && self.rng.random() {
+            *filter = filter.map(Filter::to_nested);
+        }
+    }
+
+    async fn read(&mut self, mut query: Query) -> Option<AnswerBody> {
+        if let Query::Count(filter) = &mut query {
+            self.nest_filter(filter);
+        }
+        for search in query.list_searches_mut() {
+            self.nest_filter(&mut search.filter);
+        }
+        if self.context.recorder.uses_version_4 {
+            add_text_to_query(&mut query, &mut self.rng);
+            for search in query.list_searches_mut() {
+                if search.score_threshold.is_none() && self.rng.random_bool(0.08) {
+                    let group_by = GroupBy::ALL[self.rng.random_range(0..GroupBy::ALL.len())];
+                    search.grouping = Some((group_by, self.rng.random_range(1..4)));
+                }
+            }
+        }
         let route = self.context.recorder.choose_route(&mut self.rng);
         let options = Generator::draw_read_options(&mut self.rng);
         let answer = self
@@ -120,8 +166,25 @@ impl Step {
         answer.ok().map(|answer| answer.body)
     }
 
+    /// Moves the alias, sometimes after it was absent for a moment, and reads through it.
+    async fn change_alias(&mut self) {
+        self.caller.uses_alias = true;
+        let target = self.rng.random_range(0..STABLE_COLLECTION_COUNT);
+        let deletion = self.rng.random_bool(0.2).then_some(None);
+        for target in deletion.into_iter().chain([Some(target)]) {
+            let _ = self
+                .retry_write(Uuid::now_v7(), &Mutation::SetAlias(target))
+                .await;
+            let search = Generator::draw_search(0, &mut self.rng);
+            self.read(Query::Search(search)).await;
+        }
+    }
+
     async fn list_collections(&mut self) {
-        let name = (self.context.options).format_collection_name(self.caller.collection);
+        let name = self
+            .context
+            .options
+            .format_collection_name(self.caller.collection);
         self.read(Query::List(name)).await;
     }
 
@@ -136,6 +199,7 @@ impl Step {
             limit: self.rng.random_range(10..150),
             cursor: None,
         };
+        self.nest_filter(&mut page.filter);
         let mut failure_count = 0;
         while failure_count < 5 {
             match self.read(Query::Scan(page.clone())).await {
@@ -167,8 +231,12 @@ impl Step {
         let (generator, collection) = (&context.generator, self.caller.collection);
         let keys = generator.draw_keys(collection, &mut self.rng);
         let previous_version = generator.get_latest_version(collection, keys[0]);
-        let cluster_version = self.context.recorder.get_version(Uuid::max());
-        let mut changes = generator.draw_changes(collection, &keys, cluster_version, &mut self.rng);
+        let mut changes = generator.draw_changes(collection, &keys, &mut self.rng);
+        if context.recorder.uses_version_4 {
+            add_text_to_changes(&mut changes, &mut self.rng);
+        }
+        self.nest_filter(&mut changes.delete_filter);
+        self.nest_filter(&mut changes.delete_if);
         let new_version = changes
             .upserts
             .choose(&mut self.rng)
@@ -176,7 +244,18 @@ impl Step {
         if self.rng.random_bool(0.15) {
             changes.conditions = self.read_conditions(&keys).await;
         }
-        let has_receipt = collection != VOLATILE_COLLECTION && self.rng.random_bool(0.08);
+        if context.recorder.uses_version_4 && self.rng.random_bool(0.06) {
+            let (caller, other) = (
+                self.caller,
+                self.rng.random_range(0..STABLE_COLLECTION_COUNT),
+            );
+            (self.caller.collection, self.caller.uses_alias) = (other, false);
+            changes.other_conditions = Some((other, self.read_conditions(&keys).await));
+            self.caller = caller;
+        }
+        let has_receipt = collection != VOLATILE_COLLECTION
+            && !self.caller.uses_alias
+            && self.rng.random_bool(0.08);
         if has_receipt {
             changes.upserts.push(generator.create_receipt(collection));
         }

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidegate_core::ClusterVersion;
 
 use super::WorkloadOptions;
 use crate::history::{OnLag, Query, ReadOptions, RowChanges, Search, SearchTarget};
@@ -142,7 +141,6 @@ impl Generator {
         &self,
         collection: u8,
         keys: &[Key],
-        cluster_version: ClusterVersion,
         rng: &mut impl Rng,
     ) -> RowChanges {
         let mut changes = RowChanges::default();
@@ -166,12 +164,7 @@ impl Generator {
                 end: start + width,
             });
         }
-        if cluster_version == ClusterVersion::V1 {
-            // At cluster version 1, an update restores a row that the filter deletes.
-            changes
-                .delete_filter
-                .take_if(|_| !changes.updates.is_empty());
-        } else if !changes.deletes.is_empty() && rng.random_bool(0.1) {
+        if !changes.deletes.is_empty() && rng.random_bool(0.1) {
             changes.delete_if = Some(Filter::RankRange {
                 start: 0,
                 end: FIRST_RECEIPT_RANK / 2,
@@ -239,6 +232,7 @@ impl Generator {
         Search {
             target: SearchTarget::Vector(vector),
             score_threshold: None,
+            grouping: None,
             k: *[1, 3, 10, 10, 10, 10, 10, 10, 10, 50]
                 .choose(rng)
                 .expect("the list is not empty"),
@@ -248,6 +242,7 @@ impl Generator {
             is_exact: rng.random_bool(0.25),
             includes_attributes: rng.random_bool(0.9),
             own_keys: Vec::new(),
+            named_rows: None,
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Steps start at a fixed rate whether or not earlier ones have finished, so requests overlap within
 //! a session and a stalled node does not stall the load. Three collections, one for each metric,
-//! hold contended and uncontended rows; a fourth is dropped and re-created continually.
+//! hold contended and uncontended rows; a fourth is dropped and re-created continually. From
+//! cluster version 4, some requests name an alias that moves among the three.
 //!
 //! A write with an unknown outcome is either retried until it has a result, or carries a receipt
 //! row that the final read-back looks for. So nearly every write ends up with a known outcome, and
@@ -13,6 +14,7 @@ mod generator;
 mod read_back;
 mod recorder;
 mod session;
+mod text;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -64,9 +66,6 @@ pub struct WorkloadOptions {
     /// Distinguishes processes that record one run together
     #[arg(long, default_value_t = 0)]
     pub recorder: u8,
-    /// Check only what release 0.1.0 promises, until every node reports a higher cluster version
-    #[arg(long = "version-1-nodes")]
-    pub has_version_1_nodes: bool,
 }
 
 impl WorkloadOptions {
@@ -85,11 +84,12 @@ impl Workload {
     /// Creates and fills the collections through `endpoints`, then starts the load.
     pub async fn start(options: WorkloadOptions, endpoints: Vec<Arc<Endpoint>>) -> Result<Self> {
         ensure!(!endpoints.is_empty(), "the workload needs at least one URL");
-        let context = Arc::new(Context::new(options)?);
+        let mut context = Context::new(options)?;
         context.recorder.set_endpoints(endpoints).await;
-        if !context.options.has_version_1_nodes {
-            detect_version(&context).await;
-        }
+        detect_version(&context).await;
+        context.recorder.uses_version_4 =
+            context.recorder.get_version(Uuid::max()) >= ClusterVersion::V4;
+        let context = Arc::new(context);
         for collection in 0..STABLE_COLLECTION_COUNT {
             load_collection(&context, collection).await?;
         }
@@ -199,7 +199,7 @@ async fn detect_version(context: &Context) {
     context.recorder.set_version(version);
 }
 
-/// Returns the version in a `field` of a status, which release 0.1.0 omits.
+/// Returns the version in a `field` of a status, or version 1 if it is absent.
 fn parse_version(field: &serde_json::Value) -> ClusterVersion {
     let number = field.as_u64().unwrap_or(0).max(1);
     ClusterVersion::from_number(number as u32).unwrap_or(ClusterVersion::CURRENT)

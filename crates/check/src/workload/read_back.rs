@@ -42,6 +42,7 @@ async fn read_back_collection(context: &Context, route: &Route, collection: u8) 
         session: 0,
         collection,
         sends_token: true,
+        uses_alias: false,
     };
     let options = ReadOptions {
         on_lag: OnLag::Wait,
@@ -84,6 +85,7 @@ fn list_covering_searches(row_count: usize) -> impl Iterator<Item = Query> {
         Query::Search(Search {
             target: SearchTarget::Vector(QueryVector::EqualTo(start)),
             score_threshold: None,
+            grouping: None,
             k: MAX_K,
             filter: Some(Filter::RankRange {
                 start,
@@ -92,6 +94,7 @@ fn list_covering_searches(row_count: usize) -> impl Iterator<Item = Query> {
             is_exact: false,
             includes_attributes: true,
             own_keys: Vec::new(),
+            named_rows: None,
         })
     })
 }

@@ -15,7 +15,7 @@ use uuid::Uuid;
 use super::WorkloadOptions;
 use super::session::SessionState;
 use crate::history::{
-    Answer, Exchange, Failure, History, Mutation, Operation, Query, ReadOptions, Timestamp,
+    ALIAS, Answer, Exchange, Failure, History, Mutation, Operation, Query, ReadOptions, Timestamp,
 };
 use crate::transport::{
     Endpoint, Protocol, Reply, Request, RequestBody, decode_answer, decode_commit,
@@ -50,6 +50,19 @@ pub(super) struct Caller {
     pub session: u32,
     pub collection: u8,
     pub sends_token: bool,
+    /// Sends the requests that were drawn for `collection` to the alias instead.
+    pub uses_alias: bool,
+}
+
+impl Caller {
+    /// Returns the number of the name in its requests.
+    fn get_name(self) -> u8 {
+        if self.uses_alias {
+            ALIAS
+        } else {
+            self.collection
+        }
+    }
 }
 
 /// A request that has been sent and not yet recorded.
@@ -65,6 +78,8 @@ pub(super) struct Recorder {
     targets: RwLock<Vec<Arc<Target>>>,
     /// The cluster version of the oldest release among the nodes, from each request id on.
     versions: RwLock<Vec<(Uuid, ClusterVersion)>>,
+    /// Whether the cluster has had text search, groups and aliases since the start of the workload.
+    pub uses_version_4: bool,
     sessions: Vec<Mutex<SessionState>>,
     operations: Mutex<Vec<Operation>>,
     /// Times are read from the monotonic clock and offset to Unix time once.
@@ -79,6 +94,7 @@ impl Recorder {
         Ok(Self {
             sessions: (0..options.sessions).map(|_| Mutex::default()).collect(),
             versions: RwLock::default(),
+            uses_version_4: false,
             options,
             targets: RwLock::default(),
             operations: Mutex::default(),
@@ -114,7 +130,7 @@ impl Recorder {
         let latest = versions
             .iter()
             .rfind(|(first_id, _)| *first_id <= request_id);
-        latest.map_or(ClusterVersion::V1, |&(_, version)| version)
+        latest.map_or(ClusterVersion::OLDEST_ACTIVE, |&(_, version)| version)
     }
 
     pub(super) fn list_targets(&self) -> Vec<Arc<Target>> {
@@ -152,7 +168,9 @@ impl Recorder {
     pub(super) fn hand_over_token(&self, source: u32, destination: u32) {
         let state = self.sessions[source as usize].lock().clone();
         // Tokens of different clusters have already been recorded as a violation.
-        let _ = self.sessions[destination as usize].lock().merge(&state);
+        let _ = self.sessions[destination as usize]
+            .lock()
+            .merge(&state, &SessionState::default());
     }
 
     /// Sends one copy of a write.
@@ -179,7 +197,6 @@ impl Recorder {
         let unanswered =
             self.create_operation(caller, route, create_exchange(Err(Failure::NoResponse)));
         let index = self.append_operation(unanswered);
-        let version = self.get_version(request_id);
         let mut attempt = self
             .send_request(caller, route, body, WRITE_TIMEOUT_MS)
             .await;
@@ -187,7 +204,7 @@ impl Recorder {
             Ok(Reply::Success(body)) => body["deleted_count"].as_u64(),
             _ => None,
         };
-        let requires_count = matches!(mutation, Mutation::Rows(_)) && version >= ClusterVersion::V2;
+        let requires_count = matches!(mutation, Mutation::Rows(_));
         let result = attempt.reply.clone().and_then(|reply| match reply {
             Reply::Success(body) if requires_count && deleted_count.is_none() => {
                 Err(Failure::Malformed(body.to_string()))
@@ -197,7 +214,7 @@ impl Recorder {
         if let (Ok(commit), Some(state), Mutation::Rows(changes)) =
             (&result, &mut attempt.returned, mutation)
         {
-            state.record_upsert(*commit, caller.collection, changes, version);
+            state.record_upsert(*commit, caller.get_name(), changes);
         }
         let operation =
             self.complete_operation(caller, route, &attempt, create_exchange(result.clone()));
@@ -222,14 +239,22 @@ impl Recorder {
     ) -> Result<Answer, Failure> {
         let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS);
         let body = RequestBody::Read(&options, &query);
+        let do_own_rows_win_ties = self.get_version(Uuid::now_v7()) >= ClusterVersion::V4;
         let attempt = self.send_request(caller, route, body, timeout_ms).await;
         let result = match &attempt.reply {
             Ok(reply) => decode_answer(&query, reply),
             Err(failure) => Err(failure.clone()),
         };
         for search in query.list_searches_mut() {
-            search.own_keys = attempt.sent.list_own_keys(caller.collection);
-            (self.answered_search_count).fetch_add(result.is_ok().into(), Ordering::Relaxed);
+            search.own_keys = attempt.sent.list_own_keys(caller.get_name());
+            let named_rows = attempt
+                .sent
+                .token
+                .iter()
+                .flat_map(SessionToken::iter_own_rows);
+            search.named_rows = do_own_rows_win_ties.then(|| named_rows.map(|key| key.0).collect());
+            self.answered_search_count
+                .fetch_add(result.is_ok().into(), Ordering::Relaxed);
         }
         let exchange = Exchange::Read {
             options,
@@ -263,7 +288,8 @@ impl Recorder {
         };
         let token = sent.token.as_ref().map(SessionToken::encode);
         let request = Request {
-            collection: &self.options.format_collection_name(caller.collection),
+            collection: &self.options.format_collection_name(caller.get_name()),
+            has_text_index: self.uses_version_4,
             dimension: self.options.dimension,
             token: token.as_deref(),
             body,
@@ -299,7 +325,7 @@ impl Recorder {
                 .filter(|_| route.protocol != Protocol::Client),
             start_us: now_us,
             end_us: now_us,
-            collection: caller.collection,
+            collection: caller.get_name(),
             sent_token: None,
             returned_token: None,
             unnamed_own_keys: Vec::new(),
@@ -321,7 +347,7 @@ impl Recorder {
         let returned = attempt.returned.as_ref().filter(|state| {
             self.sessions[caller.session as usize]
                 .lock()
-                .merge(state)
+                .merge(state, &attempt.sent)
                 .is_ok()
         });
         Operation {

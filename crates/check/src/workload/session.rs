@@ -1,19 +1,13 @@
 //! A session's token, and an independent record of the rows that P8 requires it to name.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
-use tidegate_core::{ClusterVersion, RowKey, SessionToken};
+use tidegate_core::{RowKey, SessionToken};
 
 use crate::history::{RowChanges, Timestamp};
 use crate::rows::{Key, format_id};
 
 const MAX_OWN_ROWS: usize = 16;
-/// Releases before 0.3.0 name the rows of 2 s. This is just less, so that rounding is not judged.
-const OWN_ROW_WINDOW: Duration = Duration::from_millis(1998);
-/// Release 0.2.0 also names this many rows from before the latest write, for [`EARLIER_ROW_WINDOW`].
-const MIN_EARLIER_ROWS: usize = 8;
-const EARLIER_ROW_WINDOW: Duration = Duration::from_millis(59_998);
 
 /// What a session knows. Cloning it hands the token to another session or request.
 #[derive(Clone, Default)]
@@ -28,10 +22,6 @@ struct OwnUpsert {
     commit: Timestamp,
     collection: u8,
     keys: Vec<Key>,
-    /// The positions that the write can take in a token.
-    row_count: usize,
-    /// The version of the oldest release that can have handled the token since.
-    version: ClusterVersion,
 }
 
 impl SessionState {
@@ -43,35 +33,27 @@ impl SessionState {
         }
     }
 
-    /// Notes an acknowledged write, which was sent while the oldest release had `version`.
+    /// Notes an acknowledged write.
     pub(super) fn record_upsert(
         &mut self,
         commit: Timestamp,
         collection: u8,
         changes: &RowChanges,
-        version: ClusterVersion,
     ) {
-        let row_count = if version < ClusterVersion::V3 {
-            changes.iterate_versions().count()
-        } else {
-            changes.upserts.len()
-        };
-        if row_count > 0 {
+        if !changes.upserts.is_empty() {
             self.upserts.push(OwnUpsert {
                 commit,
                 collection,
                 keys: changes.upserts.iter().map(|&(key, _)| key).collect(),
-                row_count,
-                version,
             });
             self.trim_upserts();
         }
     }
 
-    /// Makes this state cover `other`, as a client does for overlapping requests.
-    pub(super) fn merge(&mut self, other: &Self) -> tidegate_core::Result<()> {
+    /// Makes this state cover `other`, the response to `sent`, as a client does for overlapping requests.
+    pub(super) fn merge(&mut self, other: &Self, sent: &Self) -> tidegate_core::Result<()> {
         match (&mut self.token, &other.token) {
-            (Some(token), Some(other)) => token.merge(other)?,
+            (Some(token), Some(other)) => token.merge_response(other, sent.token.as_ref())?,
             (None, other) => self.token.clone_from(other),
             (Some(_), None) => {}
         }
@@ -88,7 +70,7 @@ impl SessionState {
         let mut newer_row_count = 0;
         self.upserts.retain(|upsert| {
             let has_room = newer_row_count <= MAX_OWN_ROWS;
-            newer_row_count += upsert.row_count;
+            newer_row_count += upsert.keys.len();
             has_room
         });
     }
@@ -99,15 +81,8 @@ impl SessionState {
     fn iterate_named_upserts(&self) -> impl Iterator<Item = &OwnUpsert> {
         let mut row_count = 0;
         self.upserts.iter().take_while(move |upsert| {
-            row_count += upsert.row_count;
-            let newest = &self.upserts[0];
-            let age = tidegate_core::Timestamp(newest.commit)
-                .saturating_duration_since(tidegate_core::Timestamp(upsert.commit));
-            let is_earlier_row = row_count <= newest.row_count + MIN_EARLIER_ROWS
-                && age <= EARLIER_ROW_WINDOW
-                && upsert.version >= ClusterVersion::V2;
+            row_count += upsert.keys.len();
             row_count <= MAX_OWN_ROWS
-                && (upsert.version >= ClusterVersion::V3 || age <= OWN_ROW_WINDOW || is_earlier_row)
         })
     }
 
@@ -135,13 +110,10 @@ impl SessionState {
 
 #[cfg(test)]
 mod tests {
-    use tidegate_core::ClusterVersion::{V2, V3};
-
     use super::*;
 
     fn record_upsert(
         state: &mut SessionState,
-        version: ClusterVersion,
         unix_millis: u64,
         collection: u8,
         keys: impl IntoIterator<Item = Key>,
@@ -151,28 +123,19 @@ mod tests {
             ..RowChanges::default()
         };
         let commit = tidegate_core::Timestamp::from_unix_millis(unix_millis).0;
-        state.record_upsert(commit, collection, &changes, version);
+        state.record_upsert(commit, collection, &changes);
     }
 
     #[test]
     fn requires_only_whole_recent_writes_that_fit() {
         let state = &mut SessionState::default();
-        record_upsert(state, V3, 1000, 0, [1]);
-        record_upsert(state, V3, 2500, 0, [2]);
-        record_upsert(state, V3, 2600, 1, [3]);
+        record_upsert(state, 1000, 0, [1]);
+        record_upsert(state, 2500, 0, [2]);
+        record_upsert(state, 2600, 1, [3]);
         assert_eq!(state.list_own_keys(0), [2, 1]);
-        record_upsert(state, V3, 350_000, 0, [4]);
+        record_upsert(state, 350_000, 0, [4]);
         assert_eq!(state.list_own_keys(0), [4, 2, 1]);
-        record_upsert(state, V3, 3000, 0, 10..30);
+        record_upsert(state, 3000, 0, 10..30);
         assert_eq!(state.list_own_keys(0), [4]);
-    }
-
-    #[test]
-    fn version_2_requires_eight_rows_of_the_minute_before_the_latest_write() {
-        let state = &mut SessionState::default();
-        (0..12).for_each(|key| record_upsert(state, V2, 3000 * key, 0, [key]));
-        assert_eq!(state.list_own_keys(0), [11, 10, 9, 8, 7, 6, 5, 4, 3]);
-        record_upsert(state, V2, 89_000, 0, [12]);
-        assert_eq!(state.list_own_keys(0), [12, 11, 10]);
     }
 }

@@ -142,7 +142,10 @@ impl LocalCluster {
 
     /// Reaps the next node that stops. Never returns once all have stopped.
     pub async fn wait_for_exit(&mut self) -> anyhow::Result<(&NodeSpec, ExitStatus)> {
-        let exits: Vec<_> = (self.nodes.iter().zip(&mut self.children))
+        let exits: Vec<_> = self
+            .nodes
+            .iter()
+            .zip(&mut self.children)
             .filter(|(_, child)| child.id().is_some())
             .map(|(node, child)| Box::pin(async move { Ok((node, child.wait().await?)) }))
             .collect();

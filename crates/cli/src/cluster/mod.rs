@@ -7,7 +7,7 @@ mod up;
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand};
 use reqwest::Method;
 use serde_json::json;
@@ -16,10 +16,10 @@ use tokio::time::Instant;
 
 pub use self::local::LocalCluster;
 pub use self::plan::{NodePlanner, NodeSpec};
-use crate::admin_client::{AdminClient, NodeArgs, Unreachable};
+use crate::admin_client::{AdminClient, NodeArgs, Unreachable, is_loading};
 use crate::member::normalize_node_id;
 
-/// How long `cluster init` waits for the nodes to listen.
+/// How long `cluster init` waits for the nodes to start.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -66,15 +66,19 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
     }
 }
 
-/// Waits until the nodes at `urls` listen, and sends the one-time founding request.
+/// Waits until the nodes at `urls` have started, and sends the one-time founding request.
 async fn found_cluster(urls: &[String], credentials: &CredentialArgs) -> anyhow::Result<()> {
     let deadline = Instant::now() + START_TIMEOUT;
     for url in urls {
         let client = AdminClient::new(url, credentials)?;
-        while let Err(error) = client.get_status().await {
-            if Instant::now() > deadline || !error.is::<Unreachable>() {
-                return Err(error);
-            }
+        loop {
+            let error = match client.get_status().await {
+                Ok(status) if is_loading(&status) => anyhow!("{url} is loading its data directory"),
+                Ok(_) => break,
+                Err(error) if error.is::<Unreachable>() => error,
+                Err(error) => return Err(error),
+            };
+            ensure!(Instant::now() <= deadline, error);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

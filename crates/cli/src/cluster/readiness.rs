@@ -53,7 +53,10 @@ impl<'a> ReadinessMonitor<'a> {
         loop {
             let ready_urls = self.poll_members().await?;
             let may_run = |url: &&String| self.exits.iter().all(|exit| exit.0 != **url);
-            let awaited_urls: Vec<_> = (self.member_urls.iter().filter(may_run))
+            let awaited_urls: Vec<_> = self
+                .member_urls
+                .iter()
+                .filter(may_run)
                 .filter(|url| !ready_urls.contains(url))
                 .cloned()
                 .collect();
@@ -124,7 +127,8 @@ impl<'a> ReadinessMonitor<'a> {
             let voters = status.members.iter().filter(|member| !member.is_learner);
             self.voter_urls = voters.map(|member| member.url.clone()).collect();
         }
-        self.recovery_causes = (statuses.iter())
+        self.recovery_causes = statuses
+            .iter()
             .filter_map(|(url, status)| Some((url.to_string(), status.recovery_cause.clone()?)))
             .collect();
         statuses.retain(|(url, status)| self.member_urls.contains(url) && accepts_writes(status));
@@ -136,5 +140,8 @@ impl<'a> ReadinessMonitor<'a> {
 fn accepts_writes(status: &NodeStatus) -> bool {
     status.is_voter
         && status.leader_id.is_some()
-        && (status.members.iter()).any(|member| member.node_id == status.node_id && member.is_ready)
+        && status
+            .members
+            .iter()
+            .any(|member| member.node_id == status.node_id && member.is_ready)
 }

@@ -189,7 +189,9 @@ fn check_existing_layout(directory: &Path, layout: &Layout) -> anyhow::Result<bo
          use those settings or another --data-dir",
         existing.replicas,
         existing.shards,
-        (existing.copies).map_or(String::new(), |count| format!(" --copies {count}")),
+        existing
+            .copies
+            .map_or(String::new(), |count| format!(" --copies {count}")),
         existing.base_port,
         existing.scheme
     );

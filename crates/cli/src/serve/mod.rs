@@ -1,9 +1,11 @@
 //! `tidegate serve`: one node.
 
+mod logging;
+mod restart;
+mod seeds;
 mod settings;
 
 use std::fs::{self, Permissions};
-use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
@@ -11,19 +13,19 @@ use std::os::unix::fs::PermissionsExt;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidegate_client::ConnectionOptions;
-use tidegate_log::{LogConfig, Member};
+use tidegate_log::Member;
 use tidegate_node::{NodeConfig, NodeRole, quarantine_divergent_files};
 use tidegate_server::{Server, ServerConfig};
-use tracing_subscriber::EnvFilter;
 
-use self::settings::LogFormat;
+use self::logging::start_logging;
+use self::restart::Restarter;
+use self::seeds::SeedFollower;
 pub use self::settings::{MemberSettings, Settings, SharedSettings};
 use crate::process::{StopSignals, ignore_hangup_signals, lock_directory};
 
 const DEFAULT_LISTEN_ADDRESS: &str = "127.0.0.1:7420";
 const LISTEN_BACKLOG: i32 = 4096;
 const DEFAULT_ZONE: &str = "a";
-const DEFAULT_LOG_FILTER: &str = "warn,openraft=off,tidegate=info";
 
 /// The help text about the settings that have no flag.
 pub const SECRETS_HELP: &str = "Secrets have no flags. Set TIDEGATE_READ_KEY, TIDEGATE_WRITE_KEY, \
@@ -41,9 +43,11 @@ pub struct ServeArgs {
 
 /// Runs a node until SIGINT or SIGTERM. A second signal skips the graceful shutdown.
 pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
+    let seed_follower = SeedFollower::new(&args);
     let settings = Settings::load(args.member, args.shared)?;
-    start_logging(settings.shared.log_format);
+    let _log_flusher = start_logging(settings.shared.log_format)?;
     ignore_hangup_signals()?;
+    let restarter = Restarter::start()?;
     let data_directory = settings.member.data_dir.as_ref();
     let data_directory = data_directory.context("--data-dir is required")?.clone();
     let is_new = !data_directory.exists();
@@ -55,9 +59,10 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     }
 
     let listener = bind_listener(&settings)?;
+    let address = listener.local_addr()?;
     let member = Member {
         replica: settings.member.replica.unwrap_or(0),
-        url: get_advertised_url(&settings, listener.local_addr()?)?,
+        url: get_advertised_url(&settings, address)?,
         zone: settings
             .member
             .zone
@@ -74,7 +79,7 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         .log_retention_mib
         .map(|size| u64::from(size) << 20);
     let index_node = settings.member.index_node;
-    let config = ServerConfig {
+    let mut config = ServerConfig {
         tls: settings.get_tls_files()?,
         node: NodeConfig {
             role: index_node.map_or(NodeRole::Log, |number| NodeRole::Index {
@@ -85,8 +90,10 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
             data_directory,
             member: member.clone(),
             thread_count: thread_count.map_or(1, NonZeroUsize::get),
-            log_retention_bytes: log_retention_bytes.unwrap_or(LogConfig::DEFAULT_RETENTION_BYTES),
-            deleted_data_retention: (settings.shared.deleted_data_retention_s)
+            log_retention_bytes,
+            deleted_data_retention: settings
+                .shared
+                .deleted_data_retention_s
                 .map_or(NodeConfig::DEFAULT_DELETED_DATA_RETENTION, |seconds| {
                     std::time::Duration::from_secs(seconds.get().into())
                 }),
@@ -102,6 +109,7 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         is_fault_injection_enabled: settings.shared.enable_fault_injection,
     };
 
+    tidegate_scheduler::start_scheduler(config.node.thread_count)?;
     let node_id = config.node.format_node_id();
     ensure!(
         member.replica == 0 || !config.node.will_found_cluster(),
@@ -113,13 +121,20 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     loop {
         let server = tokio::select! {
             server = Server::start(listener.try_clone()?, config.clone()) => server?,
-            () = signals.receive() => return Ok(()),
+            () = signals.receive() => {
+                restarter.disable();
+                return Ok(());
+            }
         };
         tracing::info!(node_id, url = member.url, zone = member.zone, "listening");
         let is_rebuilding = tokio::select! {
             () = server.get_node().wait_until_rebuild_is_due() => true,
             () = signals.receive() => false,
+            never = seed_follower.follow_file(server.get_node(), &mut config, address) => match never {},
         };
+        if !is_rebuilding {
+            restarter.disable();
+        }
         tracing::info!("shutting down");
         tokio::select! {
             () = server.shutdown() => {}
@@ -145,7 +160,9 @@ fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {
     // `Server::start` repeats this check, but a refused address should not be bound at all.
     let is_encrypted = settings.shared.tls_cert.is_some() || settings.shared.allow_plaintext;
     for address in &addresses {
-        (settings.credentials).check_listen_address(*address, is_encrypted)?;
+        settings
+            .credentials
+            .check_listen_address(*address, is_encrypted)?;
     }
     let listener =
         TcpListener::bind(&*addresses).with_context(|| format!("cannot listen on {listen}"))?;
@@ -171,18 +188,4 @@ fn get_advertised_url(settings: &Settings, address: SocketAddr) -> anyhow::Resul
         "--advertise-url is required, because peers cannot connect to --listen {address}"
     );
     Ok(format!("{scheme}://localhost:{}", address.port()))
-}
-
-fn start_logging(format: Option<LogFormat>) {
-    let filter = EnvFilter::try_from_env("TIDEGATE_LOG").unwrap_or(DEFAULT_LOG_FILTER.into());
-    let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        // Reporting a failed write would panic, and a full disk must not stop the node.
-        .log_internal_errors(false)
-        .with_ansi(io::stderr().is_terminal());
-    match format {
-        Some(LogFormat::Json) => builder.json().flatten_event(true).init(),
-        Some(LogFormat::Text) | None => builder.init(),
-    }
 }

@@ -23,7 +23,7 @@ pub enum LogFormat {
 }
 
 /// The settings that differ between the nodes of a cluster.
-#[derive(Default, Args, Deserialize)]
+#[derive(Clone, Default, Args, Deserialize)]
 #[serde(default)]
 pub struct MemberSettings {
     /// Directory of the node's log, rows and indexes
@@ -66,7 +66,8 @@ pub struct SharedSettings {
     /// Threads in each worker pool [default: the number of cores]
     #[arg(long, env = "TIDEGATE_THREADS", value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Log to keep for replicas that are behind, for at most 40 minutes [default: 512]
+    /// Log to keep for replicas that are down, for at most 40 minutes [default: 512, and during an
+    /// outage up to the size of the rows more]
     #[arg(long, env = "TIDEGATE_LOG_RETENTION_MIB", value_name = "MIB")]
     pub log_retention_mib: Option<u32>,
     /// Longest time for which deleted data stays on the node's disk [default: 3600]
@@ -202,7 +203,8 @@ impl SharedSettings {
             config: self.config.or(fallback.config),
             threads: self.threads.or(fallback.threads),
             log_retention_mib: self.log_retention_mib.or(fallback.log_retention_mib),
-            deleted_data_retention_s: (self.deleted_data_retention_s)
+            deleted_data_retention_s: self
+                .deleted_data_retention_s
                 .or(fallback.deleted_data_retention_s),
             tls_cert: self.tls_cert.or(fallback.tls_cert),
             tls_key: self.tls_key.or(fallback.tls_key),
@@ -238,7 +240,8 @@ impl SharedSettings {
             ),
             (
                 "--deleted-data-retention-s",
-                (self.deleted_data_retention_s).map(|seconds| seconds.to_string()),
+                self.deleted_data_retention_s
+                    .map(|seconds| seconds.to_string()),
             ),
             (
                 "--log-format",

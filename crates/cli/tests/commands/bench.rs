@@ -38,6 +38,10 @@ fn bench_checks_new_reused_and_split_runs() {
         command
     };
 
+    check_report(&mut create_bench(
+        "--tenants 4 --text-bytes 1000 --vector-type float16 --protocol http",
+    ));
+    expect_failure(&mut create_bench("--tenants 5"), "allow at most 4");
     check_report(&mut create_bench("--protocol grpc"));
     check_report(&mut create_bench("--reuse --protocol http"));
     expect_failure(&mut create_bench("--reuse --seed 2"), "--seed");

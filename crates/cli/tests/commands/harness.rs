@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tidegate_check::cluster::PortReservation;
 use tidegate_client::proto::Upsert;
@@ -113,8 +113,12 @@ pub fn get_pid(node: &Value) -> Pid {
     Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()
 }
 
+/// Returns whether the process of `node` exists. Another process or thread may have reused its id.
 pub fn is_alive(node: &Value) -> bool {
-    test_kill_process(get_pid(node)).is_ok()
+    // The command line is empty from the start of an exit until the process is reaped.
+    fs::read_to_string(format!("/proc/{}/cmdline", node["pid"])).is_ok_and(|command_line| {
+        command_line.is_empty() || command_line.contains(node["data_dir"].as_str().unwrap())
+    })
 }
 
 /// Kills `node`, a child of `cluster up`, and returns the command that restarts it.

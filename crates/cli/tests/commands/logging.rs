@@ -89,8 +89,47 @@ async fn deleted_collection_is_logged() {
     save_note(&session).await;
     session.delete_collection("absent").await.unwrap_err();
     session.delete_collection("notes").await.unwrap();
-    node.wait_for_line(&["deleted a collection", "notes"]);
+    node.wait_for_line(&["deleted a collection", "notes", "admin_key[0]"]);
     assert_eq!(node.read_log().matches("deleted a collection").count(), 1);
+}
+
+#[test]
+fn a_running_node_loads_a_new_certificate_once_its_key_matches() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().to_owned();
+    let replace_file = |name: &str, text: String| {
+        fs::write(path.join("new"), text).unwrap();
+        fs::rename(path.join("new"), path.join(name)).unwrap();
+    };
+    let [old, new] = ["old.pem", "new.pem"].map(|name| {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        replace_file(name, identity.cert.pem());
+        identity
+    });
+    replace_file("cert.pem", old.cert.pem());
+    replace_file("key.pem", old.signing_key.serialize_pem());
+    let node = LoggedNode::start(
+        directory,
+        &["--tls-cert", "cert.pem", "--tls-key", "key.pem"],
+    );
+    let is_trusted = |authority: &str| {
+        let url = node.url.replace("http:", "https:");
+        let arguments =
+            format!("status --json --url {url} --api-key {ADMIN_KEY} --tls-ca {authority}");
+        create_command(&arguments)
+            .current_dir(&path)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    };
+
+    replace_file("cert.pem", new.cert.pem());
+    node.wait_for_line(&["keeping the present TLS certificate"]);
+    wait_until(|| is_trusted("old.pem"));
+    replace_file("key.pem", new.signing_key.serialize_pem());
+    wait_until(|| is_trusted("new.pem"));
+    assert!(!is_trusted("old.pem"));
 }
 
 #[test]

@@ -78,8 +78,7 @@ async fn sharded_cluster_restarts_nodes_and_changes_its_map() {
 
     drop(restarted);
     assert!(process.stop(Signal::INT).success());
-    // `kill_node` saw `nodes[5]` exit, and its process id may have been reused since.
-    assert_eq!(nodes[..5].iter().find(|node| is_alive(node)), None);
+    assert_eq!(nodes.iter().find(|node| is_alive(node)), None);
     expect_failure(
         create_up_command("--shards 1")
             .arg("--data-dir")

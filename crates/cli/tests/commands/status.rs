@@ -1,6 +1,7 @@
-//! Commands and index nodes while another cluster answers at a member's URL.
+//! Commands and index nodes while another cluster answers at a member's URL, or name lookups are slow.
 
 use std::path::Path;
+use std::process::Command;
 
 use crate::harness::*;
 
@@ -30,6 +31,27 @@ fn another_clusters_node_is_not_shown_as_a_member() {
     );
     let mut command = create_command(&format!("shards set --shards 1 --url {reused_url},{url}"));
     expect_failure(&mut command, "different clusters");
+}
+
+#[test]
+fn status_waits_for_a_name_lookup_that_exceeds_its_timeout() {
+    let directory = tempfile::tempdir().unwrap();
+    let library = directory.path().join("slow_dns.so");
+    let source = "../../tests/known_bugs/support/slow_dns_shim.c";
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-o"]);
+    expect_success(compiler.arg(&library));
+    let port = find_free_ports(1);
+    let _node = start_other_cluster(port, directory.path());
+
+    let mut command = create_command(&format!("status --url http://localhost:{port}"));
+    let delay_ms = tidegate_transfer::STATUS_TIMEOUT.as_millis() + 500;
+    command
+        .env("LD_PRELOAD", library)
+        .env("DNS_TRIGGER_PATH", directory.path())
+        .env("DNS_DELAY_MS", delay_ms.to_string());
+    // On a busy machine, the node itself can exceed the timeout.
+    wait_until(|| String::from_utf8_lossy(&command.output().unwrap().stdout).contains("leader r0"));
 }
 
 #[test]

@@ -78,8 +78,14 @@ async fn add_stopped_learner(directory: &Path, url: &str, address: &str, voter_c
     let response = request.json(&json!({"log_delay_ms": 60_000})).send().await;
     response.unwrap().error_for_status().unwrap();
     let add = format!("member add http://{address} --url {url}");
-    let _addition = Process::spawn(&mut create_command(&add));
-    wait_until(|| get_status(url)["members"][voter_count]["is_voter"] == false);
+    let mut addition = Process::spawn(&mut create_command(&add));
+    wait_until(|| {
+        // On a busy machine a voter can answer too late, and the leader then refuses the change.
+        if !addition.is_running() {
+            addition = Process::spawn(&mut create_command(&add));
+        }
+        get_status(url)["members"][voter_count]["is_voter"] == false
+    });
     learner.stop(Signal::KILL);
 }
 

@@ -1,10 +1,12 @@
 //! `import`, `export`, `backup` and `restore` against running nodes.
 
+mod increments;
 mod interleaving;
 mod proxy;
 mod restore;
 mod round_trip;
 mod skipped_rows;
+mod streams;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -13,7 +15,7 @@ use std::path::Path;
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tidegate_client::proto::Upsert;
+use tidegate_client::proto::{GetCollectionRequest, Upsert};
 use tidegate_client::{ErrorCode, Metric};
 
 use crate::harness::*;
@@ -254,4 +256,56 @@ async fn backup_under_writes_restores_one_snapshot_into_a_cluster_that_refuses_o
             .code,
         ErrorCode::InvalidToken
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_restore_keeps_the_text_attributes() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = [(); 2].map(|()| Server::start(directory.path()));
+    let row = json!({"id": "a", "vector": [1, 0], "attributes": {"body": "Refund ORD-88213"}});
+    fs::write(directory.path().join("input.jsonl"), row.to_string()).unwrap();
+    source.run("import input.jsonl --collection notes");
+    let session = connect(&source.url, Default::default()).await;
+    session
+        .set_text_attributes("notes", vec!["body".to_owned()])
+        .await
+        .unwrap();
+    source.run("backup all.backup");
+    target.run("restore all.backup");
+
+    let session = connect(&target.url, Default::default()).await;
+    let request = GetCollectionRequest {
+        collection: "notes".to_owned(),
+        options: None,
+    };
+    let collection = session.read(request).await.unwrap().collection.unwrap();
+    assert_eq!(collection.text_attributes, ["body"]);
+    for vector in [None, Some(vec![0.0, 1.0])] {
+        let response = session.search_text("notes", "88213", vector, 1).await;
+        assert_eq!(response.unwrap().hits[0].id, "a");
+    }
+}
+
+#[test]
+fn an_import_sets_the_vector_type_and_a_restore_keeps_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = [(); 2].map(|()| Server::start(directory.path()));
+    let rows = [
+        json!({"id": "a", "vector": [2049]}),
+        json!({"id": "b", "vector": [1e5]}),
+    ];
+    fs::write(
+        directory.path().join("input.jsonl"),
+        rows.map(|row| row.to_string()).join("\n"),
+    )
+    .unwrap();
+    source.run("import input.jsonl --collection notes --vector-type float16 --skip-invalid");
+    source.run("backup all.backup");
+    target.run("restore all.backup");
+    // It fails if the collection has another type.
+    target.run("import input.jsonl --collection notes --vector-type float16 --skip-invalid");
+    target.run("export output.jsonl --collection notes");
+    let output = fs::read(directory.path().join("output.jsonl")).unwrap();
+    let row: serde_json::Value = serde_json::from_slice(&output).unwrap();
+    assert_eq!(row["vector"][0].as_f64(), Some(2048.0));
 }

@@ -56,7 +56,7 @@ impl Fixture {
     /// Returns the index of the leader and of a follower.
     pub async fn find_roles(&self) -> Result<(usize, usize)> {
         let leader = self.cluster.wait_for_leader().await?;
-        Ok((leader, (leader + 1) % self.clients.len()))
+        Ok((leader, (leader + 1) % self.cluster.replica_count))
     }
 
     /// Kills every node, restarts them, and waits until they have recovered.

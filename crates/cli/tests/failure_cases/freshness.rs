@@ -223,7 +223,8 @@ async fn one_slow_clock_of_two_running_voters_refuses_no_write_after_an_outage()
     for (elapsed_ms, error_ms) in [(OUTAGE_MS, 2 * OUTAGE_MS), (2 * OUTAGE_MS, 600_000)] {
         for (node, error_ms) in fixture.cluster.nodes.iter_mut().zip([0, error_ms]) {
             let offset_ms = elapsed_ms as i64 - error_ms as i64;
-            (node.inject_faults(json!({"clock_offset_ms": offset_ms}))).await?;
+            node.inject_faults(json!({"clock_offset_ms": offset_ms}))
+                .await?;
         }
         wait_until("a write with the correct time", async || {
             let request_id = Uuid::now_v7().as_u128() + (u128::from(elapsed_ms) << 80);

@@ -42,7 +42,9 @@ async fn index_node_leaves_a_log_node_that_is_out_of_space() -> Result<()> {
 async fn index_node_without_a_leader_refuses_requests_before_their_timeout() -> Result<()> {
     let mut fixture = start_fixture().await?;
     let token = fixture.clients[0].load_rows(0..1).await?.token;
-    (fixture.clients[LOG_NODE].read_locally("/count", json!({}), &token)).await?;
+    fixture.clients[LOG_NODE]
+        .read_locally("/count", json!({}), &token)
+        .await?;
     fixture.cluster.kill_nodes(&[0, 1]).await?;
     let client = &fixture.clients[INDEX_NODE];
     let mut search = build_search(0, 1);
@@ -74,7 +76,9 @@ async fn a_get_with_on_lag_fail_does_not_wait_for_a_silent_log_node() -> Result<
     let client = fixture.clients[INDEX_NODE].clone();
     let get =
         json!({"ids": format_ids([0]), "token": token, "on_lag": "fail", "timeout_ms": 600_000});
-    (client.call_until_success(Method::POST, "/get", get.clone())).await?;
+    client
+        .call_until_success(Method::POST, "/get", get.clone())
+        .await?;
     pause_log_nodes(&mut fixture).await?;
     check_prompt_refusal(&client, "/get", get).await
 }
@@ -83,7 +87,9 @@ async fn a_get_with_on_lag_fail_does_not_wait_for_a_silent_log_node() -> Result<
 async fn a_strong_search_with_on_lag_fail_ends_once_the_node_is_cut_off() -> Result<()> {
     let mut fixture = start_fixture().await?;
     let client = fixture.clients[INDEX_NODE].clone();
-    (client.call_until_success(Method::POST, "/search", build_strong_search())).await?;
+    client
+        .call_until_success(Method::POST, "/search", build_strong_search())
+        .await?;
     pause_log_nodes(&mut fixture).await?;
     check_prompt_refusal(&client, "/search", build_strong_search()).await
 }
@@ -93,9 +99,13 @@ async fn a_strong_search_with_on_lag_fail_ends_once_the_node_is_cut_off() -> Res
 async fn a_strong_search_with_on_lag_fail_ends_once_the_quorum_is_lost() -> Result<()> {
     let mut fixture = start_fixture().await?;
     let client = &fixture.clients[INDEX_NODE];
-    (client.call_until_success(Method::POST, "/search", build_strong_search())).await?;
+    client
+        .call_until_success(Method::POST, "/search", build_strong_search())
+        .await?;
     fixture.cluster.kill_nodes(&[0, 1]).await?;
-    let reply = (client.call(Method::POST, "/search", build_strong_search())).await?;
+    let reply = client
+        .call(Method::POST, "/search", build_strong_search())
+        .await?;
     assert_eq!(reply.get_error_code(), Some("NOT_READY"));
     Ok(())
 }

@@ -1,15 +1,21 @@
 //! Scenarios built from failures that users of other vector databases reported, and from the
 //! guarantees that the random workload cannot reach. Each runs real processes.
 
+#[cfg(target_os = "linux")]
+mod cold_reads;
+mod damaged_records;
+mod delayed_writes;
 mod deletes;
 mod divergence;
 mod fixture;
+mod float16;
 mod forced_recovery;
 mod freshness;
 mod guards;
 mod index_nodes;
 mod liveness;
 mod monitoring;
+mod nested_paths;
 mod purge;
 mod repeats;
 mod restarts;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tidegate_check::cluster::{ClusterOptions, Node, NodeDescription};
 use tidegate_check::faults::disk::{copy_directory, empty_directory, list_files};
 use tidegate_check::rows::{Key, generate_vector};
-use tidegate_check::transport::{Method, Reply};
+use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
 use uuid::Uuid;
 
@@ -37,7 +37,12 @@ fn find_markers(node: &Node) -> Result<BTreeSet<String>> {
 }
 
 fn check_no_markers(fixture: &Fixture) -> Result<()> {
-    for node in (fixture.cluster.nodes.iter()).filter(|node| node.is_running()) {
+    for node in fixture
+        .cluster
+        .nodes
+        .iter()
+        .filter(|node| node.is_running())
+    {
         let (id, extensions) = (&node.description.id, find_markers(node)?);
         ensure!(extensions.is_empty(), "{id} has markers in {extensions:?}");
     }
@@ -55,6 +60,10 @@ async fn wait_until_purged(node: &Node) -> Result<()> {
 /// Stores two rows with markers in every node's files, and then deletes one and overwrites the other.
 async fn delete_marked_rows(fixture: &mut Fixture) -> Result<Commit> {
     let client = fixture.clients[0].clone();
+    let settings = json!({"text_attributes": ["text"]});
+    client
+        .call_until_success(Method::PATCH, "", settings)
+        .await?;
     let deleted_id = format!("{TEXT_MARKER}-id");
     let vector = [COMPONENT_MARKER; DIMENSION].to_vec();
     let upserts = [&deleted_id, "overwritten"]
@@ -71,7 +80,9 @@ async fn delete_marked_rows(fixture: &mut Fixture) -> Result<Commit> {
     fixture.recover().await?;
     assert!(find_markers(&fixture.cluster.nodes[0])?.contains("rows"));
     let upsert = json!({"id": "overwritten", "vector": generate_vector(0, DIMENSION)});
-    (client.write(json!({"upserts": [upsert], "deletes": [deleted_id]}))).await
+    client
+        .write(json!({"upserts": [upsert], "deletes": [deleted_id]}))
+        .await
 }
 
 /// Returns whether `tidegate purge` succeeded, and its output.
@@ -82,7 +93,10 @@ fn run_purge(node: &Node) -> Result<(bool, String)> {
 fn start_purge(node: &Node) -> Result<Child> {
     let mut command = Command::new(BINARY);
     command.args(["purge", "--url", &node.description.url]);
-    Ok((command.stdout(Stdio::piped()).stderr(Stdio::piped())).spawn()?)
+    Ok(command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?)
 }
 
 fn finish_purge(process: Child) -> Result<(bool, String)> {
@@ -130,7 +144,9 @@ async fn the_command_purges_every_node_and_reports_those_that_it_cannot_reach() 
 async fn idle_nodes_purge_deleted_rows_and_collections_by_themselves() -> Result<()> {
     let unsharded = ClusterOptions::new(BINARY, 3);
     for mut options in [unsharded, ClusterOptions::new(BINARY, 1).with_shards(1, 1)] {
-        (options.arguments).push("--deleted-data-retention-s=3".to_owned());
+        options
+            .arguments
+            .push("--deleted-data-retention-s=3".to_owned());
         let mut fixture = Fixture::start_with(&options).await?;
         delete_marked_rows(&mut fixture).await?;
         wait_until("a purge of the rows", async || check_no_markers(&fixture)).await?;
@@ -139,7 +155,9 @@ async fn idle_nodes_purge_deleted_rows_and_collections_by_themselves() -> Result
         let upsert = json!({"id": TEXT_MARKER, "vector": generate_vector(0, DIMENSION)});
         client.write(json!({"upserts": [upsert]})).await?;
         assert!(check_no_markers(&fixture).is_err());
-        (client.call_until_success(Method::DELETE, "", json!({}))).await?;
+        client
+            .call_until_success(Method::DELETE, "", json!({}))
+            .await?;
         wait_until("a purge of the collection", async || {
             for node in &fixture.cluster.nodes {
                 for path in list_files(&node.description.data_dir)? {
@@ -171,39 +189,71 @@ async fn a_purge_through_a_lagging_replica_includes_a_new_member() -> Result<()>
 }
 
 #[tokio::test]
-async fn a_purge_removes_a_duplicate_that_is_logged_while_it_waits_for_a_node() -> Result<()> {
-    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
-    // A purge fails if its connection to the paused node times out, and then promises nothing.
-    wait_until("a successful purge", async || {
-        let (leader, follower) = fixture.find_roles().await?;
-        let (client, nodes) = (&fixture.clients[leader], &mut fixture.cluster.nodes);
-        let upsert = json!({"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]});
-        client.write(json!({"upserts": [upsert]})).await?;
-        // A purged leader still logs the rows of a duplicate whose first copy was refused.
-        let write = json!({
-            "request_id": Uuid::now_v7().to_string(),
-            "upserts": [upsert],
-            "conditions": [{"id": "ticket", "commit_timestamp": "0"}],
-        });
-        let send_refused_write = async || {
+async fn a_duplicate_of_a_refused_write_after_a_purge_logs_no_rows() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let client = &fixture.clients[0];
+    let upsert = json!({"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]});
+    client.write(json!({"upserts": [upsert]})).await?;
+    let write = json!({
+        "request_id": Uuid::now_v7().to_string(),
+        "upserts": [upsert],
+        "conditions": [{"id": "ticket", "commit_timestamp": "0"}],
+    });
+    let send_refused_writes = async || {
+        for client in &fixture.clients {
             let reply = client.call_until_final(Method::POST, "/write", write.clone());
             assert_eq!(reply.await?.get_error_code(), Some("FAILED_PRECONDITION"));
-            anyhow::Ok(())
-        };
-        send_refused_write().await?;
-        client.write(json!({"deletes": ["ticket"]})).await?;
-        nodes[follower].pause();
-        let purge = start_purge(&nodes[leader])?;
-        wait_until_purged(&nodes[leader]).await?;
-        send_refused_write().await?;
-        let is_logged = find_markers(&nodes[leader])?.contains("wal");
-        nodes[follower].resume();
-        let (is_success, output) = finish_purge(purge)?;
-        ensure!(is_success, "{output}");
-        assert!(is_logged, "the duplicate left no rows for the second pass");
-        Ok(())
-    })
-    .await?;
+        }
+        anyhow::Ok(())
+    };
+    send_refused_writes().await?;
+    client.write(json!({"deletes": ["ticket"]})).await?;
+    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+    assert!(is_success, "{output}");
+    send_refused_writes().await?;
+    check_no_markers(&fixture)
+}
+
+#[tokio::test]
+async fn a_purge_covers_a_duplicate_that_is_still_being_replicated() -> Result<()> {
+    const LOG_DELAY_MS: u64 = 3000;
+    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
+    let (leader, _) = fixture.find_roles().await?;
+    for follower in (0..3).filter(|&index| index != leader) {
+        let delay = json!({"log_delay_ms": LOG_DELAY_MS});
+        fixture.cluster.nodes[follower].inject_faults(delay).await?;
+    }
+    let (client, node) = (&fixture.clients[leader], &fixture.cluster.nodes[leader]);
+    let write = json!({
+        "request_id": Uuid::now_v7().to_string(),
+        "upserts": [{"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]}],
+        "timeout_ms": 30_000,
+    });
+    let send_copy = async |delay_ms| {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        client
+            .call_until_success(Method::POST, "/write", write.clone())
+            .await
+    };
+    let delete_and_start_purge = async {
+        wait_until("the first copy", async || {
+            ensure!(find_markers(node)?.contains("wal"));
+            Ok(())
+        })
+        .await?;
+        client
+            .write(json!({"deletes": ["ticket"], "timeout_ms": 30_000}))
+            .await?;
+        start_purge(node)
+    };
+    // The duplicate follows the delete in the log, and is appended before the first copy commits.
+    let (_, _, purge) = tokio::try_join!(
+        send_copy(0),
+        send_copy(LOG_DELAY_MS - 500),
+        delete_and_start_purge
+    )?;
+    let (is_success, output) = finish_purge(purge)?;
+    assert!(is_success, "{output}");
     check_no_markers(&fixture)
 }
 
@@ -216,7 +266,9 @@ async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
     write["request_id"] = json!(id.into_uuid().to_string());
     write["upserts"] = json!([{"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]}]);
     let client = fixture.clients[0].clone();
-    let first_response = (client.call_until_success(Method::POST, "/write", write.clone())).await?;
+    let first_response = client
+        .call_until_success(Method::POST, "/write", write.clone())
+        .await?;
     client.write(json!({"deletes": ["ticket"]})).await?;
     let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
     assert!(is_success, "{output}");
@@ -230,8 +282,9 @@ async fn check_duplicates_after_purge(mut write: Value) -> Result<()> {
             fixture.restart_cluster().await?;
         }
         for (client, key) in fixture.clients.iter().zip(&mut keys) {
-            let response =
-                (client.call_until_success(Method::POST, "/write", write.clone())).await?;
+            let response = client
+                .call_until_success(Method::POST, "/write", write.clone())
+                .await?;
             for field in ["commit_timestamp", "deleted_count"] {
                 assert_eq!(response[field], first_response[field], "{field}");
             }
@@ -255,52 +308,30 @@ async fn a_duplicate_of_a_staged_write_after_a_purge_logs_no_rows() -> Result<()
 }
 
 #[tokio::test]
-async fn a_staged_duplicate_that_waits_during_a_purge_logs_no_rows() -> Result<()> {
+async fn a_staged_duplicate_through_a_node_without_the_first_result_logs_no_rows() -> Result<()> {
     let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
-    let client = fixture.clients[0].clone();
-    let write = json!({
-        "request_id": Uuid::now_v7().to_string(),
-        "upserts": [{"id": "ticket", "vector": vec![COMPONENT_MARKER; DIMENSION]}],
-        "delete_filter": {"text": "absent"},
-        "timeout_ms": 30_000,
-    });
-    let first_response = (client.call_until_success(Method::POST, "/write", write.clone())).await?;
-    let token = client.write(json!({"deletes": ["ticket"]})).await?.token;
-    for client in &fixture.clients {
-        let search = json!({"vector": generate_vector(0, DIMENSION), "k": 1, "token": token});
-        (client.call_until_success(Method::POST, "/search", search)).await?;
-    }
-
-    // The index backlog of the peers delays every staged write on node 0.
-    for peer in &mut fixture.cluster.nodes[1..] {
-        (peer.inject_faults(json!({"index_delay_ms": 60_000}))).await?;
-    }
-    client.load_rows(0..1000).await?;
-    wait_until("the refusal of a new write", async || {
-        let body = json!({"delete_filter": {"text": "absent"}, "timeout_ms": 200});
-        let reply = client.call(Method::POST, "/write", body).await?;
-        ensure!(reply.get_error_code() == Some("OVERLOADED"), "{reply:?}");
-        Ok(())
-    })
-    .await?;
-    let mut duplicate = Box::pin(client.call(Method::POST, "/write", write));
-    let early_reply = tokio::time::timeout(Duration::from_millis(500), &mut duplicate).await;
-    assert!(early_reply.is_err(), "{early_reply:?}");
-
-    let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
-    assert!(is_success, "{output}");
-    check_no_markers(&fixture).context("after the purge")?;
-    for peer in &mut fixture.cluster.nodes[1..] {
-        peer.clear_faults().await?;
-    }
-    let response = match duplicate.await? {
-        Reply::Success(response) => response,
-        Reply::Error(error) => panic!("{error}"),
+    let (leader, follower) = fixture.find_roles().await?;
+    let delay = json!({"log_delay_ms": 600_000});
+    fixture.cluster.nodes[follower].inject_faults(delay).await?;
+    let request_id = Uuid::now_v7().to_string();
+    let send_write = async |node_index: usize, component: f32| {
+        let write = json!({
+            "request_id": request_id,
+            "upserts": [{"id": "ticket", "vector": vec![component; DIMENSION]}],
+            "delete_filter": {"text": "absent"},
+        });
+        let client = &fixture.clients[node_index];
+        client
+            .call_until_success(Method::POST, "/write", write)
+            .await
     };
+    // A purge would wait for the follower, so only the duplicate has the marker.
+    let first_response = send_write(leader, 1.0).await?;
+    let response = send_write(follower, COMPONENT_MARKER).await?;
     for field in ["commit_timestamp", "deleted_count"] {
         assert_eq!(response[field], first_response[field], "{field}");
     }
-    check_no_markers(&fixture).context("after the duplicate")
+    check_no_markers(&fixture)
 }
 
 #[tokio::test]
@@ -309,7 +340,9 @@ async fn a_purge_succeeds_for_a_copy_that_was_built_on_a_full_disk() -> Result<(
         Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
     delete_marked_rows(&mut fixture).await?;
     let cluster = &mut fixture.cluster;
-    (cluster.nodes[1].inject_faults(json!({"is_disk_full": true}))).await?;
+    cluster.nodes[1]
+        .inject_faults(json!({"is_disk_full": true}))
+        .await?;
     cluster.start_resharding(json!({"shards": 2})).await?;
     cluster.wait_until_settled().await?;
     assert!(cluster.nodes[1].read_log().contains("only in memory"));
@@ -326,7 +359,9 @@ async fn a_purge_succeeds_for_a_copy_that_is_removed_meanwhile() -> Result<()> {
     delete_marked_rows(&mut fixture).await?;
     let cluster = &mut fixture.cluster;
     // Without a checkpoint, the purge of the first copy waits until its layout is retired.
-    (cluster.nodes[1].inject_faults(json!({"is_disk_full": true}))).await?;
+    cluster.nodes[1]
+        .inject_faults(json!({"is_disk_full": true}))
+        .await?;
     let purge = start_purge(&cluster.nodes[0])?;
     wait_until_purged(&cluster.nodes[0]).await?;
     cluster.start_resharding(json!({"shards": 2})).await?;
@@ -340,7 +375,9 @@ async fn a_purge_succeeds_while_a_discarded_copy_awaits_its_rebuild() -> Result<
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 3)).await?;
     delete_marked_rows(&mut fixture).await?;
-    (fixture.cluster.nodes[1].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    fixture.cluster.nodes[1]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     // The third discard is followed by a delay of 8 s.
     wait_until("the third discard", async || {
         fixture.clients[0].load_rows(0..1).await?;

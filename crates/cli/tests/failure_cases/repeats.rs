@@ -31,6 +31,8 @@ fn create_options() -> Option<WriteOptions> {
 
 fn build_creation(collection: &str) -> CreateCollectionRequest {
     CreateCollectionRequest {
+        vector_type: String::new(),
+        text_attributes: Vec::new(),
         collection: collection.to_owned(),
         dimension: 2,
         metric: "l2".to_owned(),
@@ -48,6 +50,7 @@ fn build_deletion(collection: &str) -> DeleteCollectionRequest {
 fn build_restore(staging_name: &str) -> CommitRestoreRequest {
     CommitRestoreRequest {
         collections: vec![RestoredCollection {
+            aliases: Vec::new(),
             staging_name: staging_name.to_owned(),
             name: "restored".to_owned(),
             row_count: 0,
@@ -93,11 +96,14 @@ async fn a_repeat_of_each_command_gets_its_first_result_under_overload() -> Resu
         ])
     };
     let timestamps = send_commands().await?;
-    let refusal = (write_until_final(node, &refused_restore).await?).unwrap_err();
+    let refusal = write_until_final(node, &refused_restore)
+        .await?
+        .unwrap_err();
 
     // Node 0 has no backlog that names a collection, so it delays every command.
     for peer in &mut fixture.cluster.nodes[1..] {
-        (peer.inject_faults(json!({"index_delay_ms": 60_000}))).await?;
+        peer.inject_faults(json!({"index_delay_ms": 60_000}))
+            .await?;
     }
     fixture.clients[0].load_rows(0..1000).await?;
     wait_until("the refusal of a new command", async || {
@@ -108,7 +114,9 @@ async fn a_repeat_of_each_command_gets_its_first_result_under_overload() -> Resu
     .await?;
 
     assert_eq!(send_commands().await?, timestamps);
-    let repeat = (write_until_final(node, &refused_restore).await?).unwrap_err();
+    let repeat = write_until_final(node, &refused_restore)
+        .await?
+        .unwrap_err();
     assert_eq!(repeat.code, refusal.code);
     assert!(repeat.message.contains("the first result"), "{repeat}");
     Ok(())
@@ -138,7 +146,9 @@ async fn the_collection_limit_respects_acknowledged_deletions_and_first_results(
     assert_eq!(refusal.code, ErrorCode::InvalidArgument);
 
     let faults = json!({"log_delay_ms": 500});
-    (fixture.cluster.nodes[follower_index].inject_faults(faults)).await?;
+    fixture.cluster.nodes[follower_index]
+        .inject_faults(faults)
+        .await?;
     write_until_final(leader, &build_deletion("applied")).await??;
     write_until_final(follower, &build_creation("replacement")).await??;
     fixture.cluster.nodes[follower_index].clear_faults().await?;
@@ -153,7 +163,9 @@ async fn the_collection_limit_respects_acknowledged_deletions_and_first_results(
     // The follower applies neither creation, so its own count stays below the limit.
     wait_for_follower(&fixture).await?;
     let faults = json!({"log_delay_ms": 60_000});
-    (fixture.cluster.nodes[follower_index].inject_faults(faults)).await?;
+    fixture.cluster.nodes[follower_index]
+        .inject_faults(faults)
+        .await?;
     write_until_final(follower, &build_creation("last")).await??;
     let error = follower.call(build_creation("excess")).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);

@@ -215,7 +215,9 @@ async fn the_last_replica_does_not_set_its_damaged_rows_aside() -> Result<()> {
     let node = &mut fixture.cluster.nodes[survivor];
     node.terminate().await?;
     let row_files = list_files(&node.description.data_dir.join("rows"))?;
-    (row_files.iter()).try_for_each(|path| std::fs::write(path, "damaged"))?;
+    row_files
+        .iter()
+        .try_for_each(|path| std::fs::write(path, "damaged"))?;
     node.restart()?;
     let error = wait_until("the node to refuse to start", async || {
         assert!(row_files.iter().all(|path| path.exists()));
@@ -223,5 +225,56 @@ async fn the_last_replica_does_not_set_its_damaged_rows_aside() -> Result<()> {
     })
     .await?;
     assert!(error.to_string().contains("corrupt"), "{error}");
+    Ok(())
+}
+
+/// A named pipe in place of a row file blocks the load.
+#[tokio::test]
+async fn a_loading_node_forwards_reads_and_writes_that_have_a_request_id() -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    let (client, node) = (&fixture.clients[0], &mut fixture.cluster.nodes[0]);
+    let token = client.load_rows(0..10).await?.token;
+    client.get_rows(0..10, &token).await?;
+    let directory = node.description.data_dir.clone();
+    wait_until("the saved cluster id", async || {
+        Ok(std::fs::metadata(directory.join("cluster-id"))?)
+    })
+    .await?;
+    node.terminate().await?;
+    let mut paths = list_files(&directory)?;
+    paths.retain(|path| path.extension() == Some("rows".as_ref()));
+    std::fs::remove_file(&paths[0])?;
+    assert!(
+        std::process::Command::new("mkfifo")
+            .arg(&paths[0])
+            .status()?
+            .success()
+    );
+    node.restart()?;
+
+    let token = client.load_rows(10..20).await?.token;
+    let mut search = build_search(0, 100);
+    search["token"] = token.into();
+    let answer = client
+        .call_until_success(Method::POST, "/search", search.clone())
+        .await?;
+    assert_eq!(list_hit_keys(&answer).len(), 20);
+    let options = tidegate_client::ConnectionOptions::default();
+    let channel = tidegate_client::open_channel(&node.description.url, &options)?;
+    wait_until("a forwarded gRPC read", async || {
+        let mut grpc_client = tidegate_proto::tidegate_client::TidegateClient::new(channel.clone());
+        Ok(grpc_client
+            .list_collections(tidegate_proto::ListCollectionsRequest::default())
+            .await?)
+    })
+    .await?;
+    search["on_lag"] = "wait".into();
+    for (suffix, body, expected) in [
+        ("/search", search, "NOT_READY"),
+        ("/write", build_upserts([(0, 1)]), "UNAVAILABLE"),
+    ] {
+        let reply = client.call(Method::POST, suffix, body).await?;
+        assert_eq!(reply.get_error_code(), Some(expected));
+    }
     Ok(())
 }

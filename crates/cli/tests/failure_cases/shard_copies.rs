@@ -26,9 +26,13 @@ async fn copies_keep_the_watermark_of_a_lagging_shard_while_searches_request_it(
     const DELAY_MS: u64 = 7500;
     let mut fixture = start_fixture(2, 1).await?;
     let token = fixture.clients[0].load_rows(0..20).await?.token;
-    (fixture.clients[0].read_locally("/search", build_search(0, 20), &token)).await?;
+    fixture.clients[0]
+        .read_locally("/search", build_search(0, 20), &token)
+        .await?;
     let faults = json!({"index_delay_ms": DELAY_MS});
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(faults)
+        .await?;
     let search_time = Instant::now() + Duration::from_millis(DELAY_MS);
     let mut search = build_search(0, 20);
     search["max_staleness_ms"] = 600_000.into();
@@ -56,11 +60,15 @@ async fn a_node_without_memory_discards_the_next_layout_and_keeps_serving() -> R
     let client = &fixture.clients[INDEX_NODE];
     client.wait_for_hosted_rows(20).await?;
     let mut faults = json!({"index_delay_ms": 600_000});
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults.clone())).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(faults.clone())
+        .await?;
     fixture.cluster.start_resharding(json!({})).await?;
     client.wait_for_hosted_rows(40).await?;
     faults["memory_limit_bytes"] = (1 << 20).into();
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(faults)
+        .await?;
     client.wait_for_hosted_rows(20).await
 }
 
@@ -102,7 +110,9 @@ async fn wait_for_space_alarm(client: &Client) -> Result<()> {
 async fn the_last_live_copy_raises_the_memory_alarm() -> Result<()> {
     let mut fixture = start_fixture(1, 2).await?;
     fixture.cluster.kill_nodes(&[INDEX_NODE + 1]).await?;
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     wait_for_space_alarm(&fixture.clients[0]).await
 }
 
@@ -112,7 +122,9 @@ async fn the_memory_alarm_lasts_until_a_discarded_copy_is_rebuilt() -> Result<()
     let [writer, small] = [0, INDEX_NODE].map(|index| fixture.clients[index].clone());
     writer.load_rows(0..20).await?;
     small.wait_for_hosted_rows(20).await?;
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     wait_until("the copy to be discarded", async || {
         writer.load_rows(0..20).await?;
         ensure!(small.0.get_status().await?["shards"][0]["row_count"] != 20);
@@ -121,7 +133,9 @@ async fn the_memory_alarm_lasts_until_a_discarded_copy_is_rebuilt() -> Result<()
     .await?;
     // The node has free memory again, but its new copy cannot catch up.
     let faults = json!({"index_delay_ms": 600_000, "memory_limit_bytes": 1_u64 << 50});
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(faults)
+        .await?;
     fixture.cluster.kill_nodes(&[INDEX_NODE + 1]).await?;
     wait_for_space_alarm(&writer).await?;
     writer.delete_rows(0..10).await?;
@@ -138,7 +152,9 @@ async fn upserts_wait_while_unreported_rows_could_exhaust_an_index_node() -> Res
     let mut fixture = start_fixture(1, 1).await?;
     let writer = fixture.clients[0].clone();
     let faults = json!({"index_delay_ms": 600_000, "memory_limit_bytes": LIMIT_BYTES});
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(faults)).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(faults)
+        .await?;
     // Half of the limit does not raise the alarm.
     for batch in 0..LIMIT_BYTES / 2 / (ROW_COUNT * TEXT_BYTES) {
         let upserts = (0..ROW_COUNT).map(|row| {
@@ -248,7 +264,9 @@ async fn writes_during_an_outage_cannot_exhaust_the_index_node() -> Result<()> {
 async fn the_memory_alarm_outlasts_an_outage_and_a_restart_of_the_log_node() -> Result<()> {
     let mut fixture = start_fixture(1, 1).await?;
     let writer = fixture.clients[0].clone();
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     wait_for_space_alarm(&writer).await?;
     fixture.cluster.nodes[INDEX_NODE].pause();
     wait_for_unavailable_shard(&writer).await?;
@@ -295,7 +313,10 @@ async fn count_accepted_rows(fixture: &Fixture) -> Result<usize> {
 }
 
 fn get_limit_path(fixture: &Fixture) -> PathBuf {
-    (fixture.cluster.nodes[0].description.data_dir).join("shard-memory")
+    fixture.cluster.nodes[0]
+        .description
+        .data_dir
+        .join("shard-memory")
 }
 
 #[tokio::test]
@@ -316,10 +337,14 @@ async fn a_repeat_gets_its_first_result_under_the_space_alarm() -> Result<()> {
     client.load_rows(0..1).await?;
     applied["deletes"] = format_ids([0]);
     refused["conditions"] = json!([{"id": "absent", "commit_timestamp": "1"}]);
-    let first = (client.call_until_success(Method::POST, "/write", applied.clone())).await?;
+    let first = client
+        .call_until_success(Method::POST, "/write", applied.clone())
+        .await?;
     let reply = client.call_until_final(Method::POST, "/write", refused.clone());
     assert_eq!(reply.await?.get_error_code(), Some("FAILED_PRECONDITION"));
-    (fixture.cluster.nodes[0].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    fixture.cluster.nodes[0]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     wait_until("a refusal of the new write", async || {
         let reply = client.call(Method::POST, "/write", build_large_write(1));
         ensure!(reply.await?.get_error_code() == Some("OVERLOADED"));
@@ -327,10 +352,14 @@ async fn a_repeat_gets_its_first_result_under_the_space_alarm() -> Result<()> {
     })
     .await?;
 
-    let repeat = (client.call_until_success(Method::POST, "/write", applied)).await?;
+    let repeat = client
+        .call_until_success(Method::POST, "/write", applied)
+        .await?;
     assert_eq!(repeat["commit_timestamp"], first["commit_timestamp"]);
     assert_eq!(repeat["deleted_count"], 1);
-    let reply = (client.call_until_final(Method::POST, "/write", refused)).await?;
+    let reply = client
+        .call_until_final(Method::POST, "/write", refused)
+        .await?;
     assert_eq!(reply.get_error_code(), Some("FAILED_PRECONDITION"));
     assert!(!format!("{reply:?}").contains("outcome-query"), "{reply:?}");
 
@@ -405,7 +434,9 @@ async fn log_replay_does_not_count_toward_the_saved_write_limit() -> Result<()> 
     fixture.cluster.kill_nodes(&[0]).await?;
     fixture.cluster.nodes[0].restart()?;
     let count = json!({"consistency": "strong"});
-    (client.call_until_success(Method::POST, "/count", count)).await?;
+    client
+        .call_until_success(Method::POST, "/count", count)
+        .await?;
     assert!(!try_write_large_rows(&client, 0, row_count).await?);
     assert!(try_write_large_rows(&client, 1, row_count / 4).await?);
     Ok(())
@@ -421,7 +452,9 @@ async fn a_failed_save_of_the_write_limit_is_repeated() -> Result<()> {
         Ok(fs::create_dir(&path)?)
     })
     .await?;
-    (fixture.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    fixture.cluster.nodes[INDEX_NODE]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     wait_for_space_alarm(&fixture.clients[0]).await?;
     fixture.cluster.nodes[INDEX_NODE].pause();
     wait_for_unavailable_shard(&fixture.clients[0]).await?;
@@ -432,7 +465,9 @@ async fn a_failed_save_of_the_write_limit_is_repeated() -> Result<()> {
 #[tokio::test]
 async fn the_saved_write_limit_of_another_cluster_is_ignored() -> Result<()> {
     let mut sharded = start_fixture(1, 1).await?;
-    (sharded.cluster.nodes[INDEX_NODE].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+    sharded.cluster.nodes[INDEX_NODE]
+        .inject_faults(json!({"memory_limit_bytes": 1}))
+        .await?;
     wait_for_space_alarm(&sharded.clients[0]).await?;
     sharded.cluster.nodes[INDEX_NODE].pause();
     wait_for_unavailable_shard(&sharded.clients[0]).await?;
@@ -456,6 +491,16 @@ async fn a_removal_that_precedes_the_first_map_of_a_restarted_node_stands() -> R
     let status = fixture.cluster.wait_until_settled().await?;
     assert_eq!(status["nodes"][0]["copies"], json!([]), "{status}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_drained_node_that_restarts_at_once_joins_as_a_new_node() -> Result<()> {
+    let mut fixture = start_fixture(1, 2).await?;
+    fixture.cluster.remove_index_node(INDEX_NODE).await?;
+    wait_for_copy_count(&fixture, 0).await?;
+    fixture.cluster.nodes[INDEX_NODE].terminate().await?;
+    fixture.recover().await?;
+    wait_for_copy_count(&fixture, 1).await
 }
 
 async fn wait_for_copy_count(fixture: &Fixture, expected: usize) -> Result<()> {

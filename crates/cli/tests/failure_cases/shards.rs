@@ -3,56 +3,74 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use rand::prelude::*;
 use serde_json::json;
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::faults::disk::empty_directory;
-use tidegate_check::rows::{Key, Metric, Version, format_id, generate_vector};
+use tidegate_check::rows::{Key, format_id};
 use tidegate_check::transport::Method;
-use tidegate_check::wait::wait_until;
+use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
 
 use crate::fixture::*;
 
 /// So few rows that each shard is scanned exactly, and only a shard that is not asked loses a hit.
 const ROW_COUNT: Key = 3000;
 const OWN_KEY: Key = ROW_COUNT;
+const TOPIC_DIMENSION: usize = 256;
 
-/// Returns a vector that has the largest dot product with the vector of `query_version`, but points
-/// nearly in the direction of `other_version`, which decides its shard.
-fn generate_outlier(query_version: Version, other_version: Version) -> Vec<f32> {
-    let [query, other] =
-        [query_version, other_version].map(|version| generate_vector(version, DIMENSION));
-    let overlap =
-        Metric::Dot.compute_score(&query, &other) / Metric::Dot.compute_score(&query, &query);
-    (query.iter().zip(other))
-        .map(|(query, other)| 3.0 * query + 30.0 * (other - overlap * query))
-        .collect()
+/// Returns `center` plus a uniform value of at most `noise` in each dimension.
+fn add_noise(rng: &mut StdRng, center: &[f32], noise: f32) -> Vec<f32> {
+    Vec::from_iter(
+        center
+            .iter()
+            .map(|value| value + rng.random_range(-noise..noise)),
+    )
 }
 
 #[tokio::test]
 async fn own_row_is_returned_from_a_shard_that_is_not_asked() -> Result<()> {
     let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(4, 1)).await?;
     let writer = &fixture.clients[0];
-    (writer.call_until_success(Method::DELETE, "", json!({}))).await?;
-    let settings = json!({"dimension": DIMENSION, "metric": "dot"});
+    writer
+        .call_until_success(Method::DELETE, "", json!({}))
+        .await?;
+    let settings = json!({"dimension": TOPIC_DIMENSION, "metric": "l2"});
     writer.call_until_success(Method::PUT, "", settings).await?;
-    writer.load_rows(0..ROW_COUNT).await?;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let topics = [(); 64].map(|()| add_noise(rng, &[0.0; TOPIC_DIMENSION], 1.0));
+    let upserts =
+        Vec::from_iter((0..ROW_COUNT).zip(topics.iter().cycle()).map(
+            |(key, topic)| json!({"id": format_id(key), "vector": add_noise(rng, topic, 1.2)}),
+        ));
+    for upserts in upserts.chunks(250) {
+        writer.write(json!({"upserts": upserts})).await?;
+    }
     let settings = json!({"placement": "neighborhood"});
     fixture.cluster.start_resharding(settings).await?;
     fixture.cluster.wait_until_settled().await?;
 
     // A node skips shards only after it has sampled searches.
     for client in &fixture.clients {
-        for key in 100..200 {
-            let search = build_search(key, 10);
-            (client.call_until_success(Method::POST, "/search", search)).await?;
+        for topic in topics.iter().cycle().take(100) {
+            let search = json!({"vector": add_noise(rng, topic, 1.2), "k": 10});
+            client
+                .call_until_success(Method::POST, "/search", search)
+                .await?;
         }
     }
     let mut unprobed_count = 0;
     for (version, client) in (0..100).zip(fixture.clients.iter().cycle()) {
-        let vector = generate_outlier(version, version + 100);
+        // The row shares the noise of the query, so it is the best hit, but another topic decides its shard.
+        let [topic, other_topic] =
+            [version, version + 1].map(|index: usize| &topics[index % topics.len()]);
+        let query = add_noise(rng, topic, 1.2);
+        let vector = Vec::from_iter(
+            (0..TOPIC_DIMENSION)
+                .map(|index| query[index] + 0.9 * (other_topic[index] - topic[index])),
+        );
         let write = json!({"upserts": [{"id": format_id(OWN_KEY), "vector": vector}]});
         let token = writer.write(write).await?.token;
-        let mut search = build_search(version, 10);
+        let mut search = json!({"vector": query, "k": 10});
         let answer = client
             .read_locally("/search", search.clone(), &token)
             .await?;
@@ -63,7 +81,9 @@ async fn own_row_is_returned_from_a_shard_that_is_not_asked() -> Result<()> {
         );
 
         search["consistency"] = "strong".into();
-        let answer = (client.call_until_success(Method::POST, "/search", search)).await?;
+        let answer = client
+            .call_until_success(Method::POST, "/search", search)
+            .await?;
         unprobed_count += usize::from(!list_hit_keys(&answer).contains(&OWN_KEY));
     }
     assert!(
@@ -231,22 +251,122 @@ async fn a_shard_runs_a_large_batch_on_its_bulk_workers() -> Result<()> {
     let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
     let token = fixture.clients[0].load_rows(0..100).await?.token;
     let batch = json!({"searches": vec![build_search(0, 10); 256], "token": token});
+    for client in &fixture.clients {
+        let search = async || {
+            client
+                .call_until_success(Method::POST, "/search/batch", batch.clone())
+                .await
+        };
+        wait_for_thread_use(
+            fixture.cluster.nodes[1].description.pid,
+            "read-bulk",
+            search,
+        )
+        .await?;
+    }
+    Ok(())
+}
+
+/// Repeats `request` until it has woken a thread `name` of the process `pid`.
+async fn wait_for_thread_use<T>(
+    pid: i32,
+    name: &str,
+    request: impl AsyncFn() -> Result<T>,
+) -> Result<()> {
     let count_context_switches = || -> Result<u64> {
-        let mut statuses = read_thread_statuses(fixture.cluster.nodes[1].description.pid)?;
-        statuses.retain(|status| status.contains("read-bulk"));
-        (statuses.iter().flat_map(|status| status.lines()))
+        let mut statuses = read_thread_statuses(pid)?;
+        statuses.retain(|status| status.contains(name));
+        statuses
+            .iter()
+            .flat_map(|status| status.lines())
             .filter_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))
             .map(|count| Ok(count.trim().parse::<u64>()?))
             .sum()
     };
-    for client in &fixture.clients {
-        let initial_count = count_context_switches()?;
-        wait_until("a bulk worker to run", async || {
-            (client.call_until_success(Method::POST, "/search/batch", batch.clone())).await?;
-            ensure!(count_context_switches()? > initial_count, "none has woken");
-            Ok(())
-        })
+    let initial_count = count_context_switches()?;
+    wait_until(&format!("a {name} thread to run"), async || {
+        request().await?;
+        ensure!(count_context_switches()? > initial_count, "none has woken");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn large_changes_and_monitoring_are_encoded_on_the_unpaced_pool() -> Result<()> {
+    let fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
+    let (client, node) = (&fixture.clients[0], &fixture.cluster.nodes[0].description);
+    let write_and_search = async |write| {
+        let response = client
+            .call_until_success(Method::POST, "/write", write)
+            .await?;
+        let batch = json!({"searches": [build_search(0, 1)], "token": response["token"]});
+        client
+            .call_until_success(Method::POST, "/search/batch", batch)
+            .await
+    };
+    // Each request is too small to leave its I/O thread.
+    let ids = Vec::from_iter((0..24).map(|index| index.to_string()));
+    for id in &ids {
+        let (vector, body) = (&build_search(0, 1)["vector"], "x".repeat(60_000));
+        write_and_search(
+            json!({"upserts": [{"id": id, "vector": vector, "attributes": {"body": body}}]}),
+        )
         .await?;
     }
+    let updates = Vec::from_iter(
+        ids.iter()
+            .map(|id| json!({"id": id, "attributes": {"edited": true}})),
+    );
+    wait_for_thread_use(node.pid, "compute", async || {
+        write_and_search(json!({"updates": updates})).await
+    })
+    .await?;
+    for path in ["/metrics", "/v1/status"] {
+        let fetch = async || {
+            let request = reqwest::Client::builder()
+                .no_proxy()
+                .build()?
+                .get(format!("{}{path}", node.url));
+            Ok(request.send().await?.error_for_status()?)
+        };
+        wait_for_thread_use(node.pid, "compute", fetch).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hybrid_search_survives_a_change_of_text_attributes() -> Result<()> {
+    let options = ClusterOptions::new(BINARY, 1).with_shards(1, 1);
+    let mut fixture = Fixture::start_with(&options).await?;
+    let (client, index_node) = (&fixture.clients[0], &mut fixture.cluster.nodes[1]);
+    let set_text_attribute = async |name: &str| {
+        let patch = json!({"text_attributes": [name]});
+        client.call_until_success(Method::PATCH, "", patch).await?;
+        let token = client.load_rows(0..20).await?.token;
+        let search = json!({"text": {"query": "word"}, "k": 20});
+        client.read_locally("/search", search, &token).await?;
+        anyhow::Ok(token)
+    };
+    index_node
+        .inject_faults(json!({"index_delay_ms": 600_000}))
+        .await?;
+    let mut search = build_search(0, 20);
+    search["text"] = json!({"query": "word"});
+    search["timeout_ms"] = 60_000.into();
+    search["token"] = set_text_attribute("title").await?.into();
+    let path = "/v1/collections/notes/search";
+    let send_search = async {
+        let reply = (client.0)
+            .send_json(Method::POST, path, search, PROGRESS_TIMEOUT)
+            .await;
+        reply.map_err(|failure| anyhow::anyhow!("{path} got {failure:?}"))
+    };
+    let replace_text_index = async {
+        set_text_attribute("body").await?;
+        index_node.clear_faults().await
+    };
+    let (reply, _) = tokio::try_join!(send_search, replace_text_index)?;
+    assert_eq!(reply.get_error_code(), None, "{reply:?}");
     Ok(())
 }

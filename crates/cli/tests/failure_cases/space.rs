@@ -19,7 +19,9 @@ fn list_faults() -> [(&'static str, Value); 2] {
 
 async fn wait_for_refusal(client: &Client, resource: &str) -> Result<()> {
     wait_until("a refusal that names the resource", async || {
-        let reply = (client.call(Method::POST, "/write", build_upserts([(0, 0)]))).await?;
+        let reply = client
+            .call(Method::POST, "/write", build_upserts([(0, 0)]))
+            .await?;
         let is_named = format!("{reply:?}").contains(&format!("is low on {resource}"));
         ensure!(
             reply.get_error_code() == Some("OVERLOADED") && is_named,
@@ -44,7 +46,9 @@ async fn a_majority_without_space_accepts_only_reads_and_deletes() -> Result<()>
         for (key, client) in (1..).zip(&fixture.clients) {
             wait_for_refusal(client, resource).await?;
             let token = client.delete_rows([key]).await?.token;
-            (fixture.clients[0].assert_absent(key..key + 1, &token)).await?;
+            fixture.clients[0]
+                .assert_absent(key..key + 1, &token)
+                .await?;
         }
         fixture.recover().await?;
     }
@@ -151,7 +155,9 @@ async fn start_cluster_under_rlimit(mut options: ClusterOptions) -> Result<Fixtu
     // Just above the size of the allocator's default arena.
     let prefix = ["sh", "-c", r#"ulimit -d 1120000 && exec "$@""#, "sh"];
     for node in &mut fixture.cluster.nodes {
-        (node.description.command).splice(..0, prefix.map(str::to_owned));
+        node.description
+            .command
+            .splice(..0, prefix.map(str::to_owned));
     }
     fixture.restart_cluster().await?;
     Ok(fixture)
@@ -194,7 +200,9 @@ async fn a_small_update_of_more_stored_bytes_than_fit_is_refused() -> Result<()>
     let fixture = start_under_rlimit().await?;
     let client = &fixture.clients[0];
     load_wide_rows(client, 2800, json!({"text": "x".repeat(60_000)})).await?;
-    let reply = (client.call(Method::POST, "/write", build_updates(2800))).await?;
+    let reply = client
+        .call(Method::POST, "/write", build_updates(2800))
+        .await?;
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     client.write(build_updates(100)).await.map(drop)
 }
@@ -242,11 +250,13 @@ async fn the_buffers_of_large_requests_count_toward_an_rlimit_only_while_in_use(
 async fn a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete() -> Result<()> {
     let mut fixture = start_under_rlimit().await?;
     let client = fixture.clients[0].clone();
+    // A string of over 256 bytes would leave the memory at the next checkpoint.
+    let attributes = Value::from_iter((0..32).map(|index| (format!("t{index}"), "x".repeat(250))));
     let mut row_count: Key = 0;
     loop {
         let mut body = build_upserts((row_count..row_count + 100).map(|key| (key, key)));
         for upsert in body["upserts"].as_array_mut().into_iter().flatten() {
-            upsert["attributes"] = json!({"text": "x".repeat(8000)});
+            upsert["attributes"] = attributes.clone();
         }
         match client.call(Method::POST, "/write", body).await? {
             Reply::Success(_) => row_count += 100,
@@ -292,14 +302,18 @@ async fn a_large_update_needs_memory_on_a_majority_whichever_node_receives_it() 
         let client = &fixture.clients[index];
         let token = client.write(build_updates(1)).await?.token;
         client.get_rows(0..1, &token).await?;
-        (fixture.cluster.nodes[index].inject_faults(json!({"memory_limit_bytes": 1}))).await?;
+        fixture.cluster.nodes[index]
+            .inject_faults(json!({"memory_limit_bytes": 1}))
+            .await?;
         wait_until("the space alarm", async || {
             ensure!(client.get_metric("tidegate_space_alarm").await? > 0.0);
             Ok(())
         })
         .await?;
         wait_until("the expected reply", async || {
-            let reply = (client.call(Method::POST, "/write", build_updates(ROW_COUNT))).await?;
+            let reply = client
+                .call(Method::POST, "/write", build_updates(ROW_COUNT))
+                .await?;
             let expected = (!is_accepted).then_some("OVERLOADED");
             ensure!(reply.get_error_code() == expected, "{reply:?}");
             Ok(())
@@ -316,7 +330,8 @@ async fn rows_are_saved_when_their_reserve_reaches_the_required_disk_space() -> 
     let rows_directory = node.description.data_dir.join("rows");
     let total_bytes = tidegate_store::file::measure_disk(&rows_directory).total_bytes;
     let available_bytes = (total_bytes / 4).min(1 << 30) + (1 << 20);
-    (node.inject_faults(json!({"available_disk_bytes": available_bytes}))).await?;
+    node.inject_faults(json!({"available_disk_bytes": available_bytes}))
+        .await?;
     // The first checkpoint is also due because the disk has become low.
     for text in ["x", "y", "z"].map(|letter| letter.repeat(60_000)) {
         load_wide_rows(&fixture.clients[0], 100, json!({"text": text})).await?;
@@ -336,11 +351,14 @@ async fn rows_are_saved_when_their_reserve_reaches_the_required_disk_space() -> 
 async fn a_follower_without_the_rows_refuses_an_update_that_does_not_fit() -> Result<()> {
     let mut fixture = start_cluster_under_rlimit(ClusterOptions::new(BINARY, 3)).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    (fixture.cluster.nodes[follower].inject_faults(json!({"available_disk_bytes": 0}))).await?;
+    fixture.cluster.nodes[follower]
+        .inject_faults(json!({"available_disk_bytes": 0}))
+        .await?;
     let attributes = json!({"text": "x".repeat(60_000)});
     load_wide_rows(&fixture.clients[leader], 2800, attributes).await?;
-    let reply =
-        (fixture.clients[follower].call(Method::POST, "/write", build_updates(2800))).await?;
+    let reply = fixture.clients[follower]
+        .call(Method::POST, "/write", build_updates(2800))
+        .await?;
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     Ok(())
 }
@@ -353,7 +371,9 @@ async fn a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit() 
     load_wide_rows(&fixture.clients[leader], 2800, json!({})).await?;
     let token = fixture.clients[leader].write(build_updates(1)).await?.token;
     fixture.clients[follower].get_rows(0..1, &token).await?;
-    (fixture.cluster.nodes[follower].inject_faults(json!({"available_disk_bytes": 0}))).await?;
+    fixture.cluster.nodes[follower]
+        .inject_faults(json!({"available_disk_bytes": 0}))
+        .await?;
     wait_until("the space alarm", async || {
         ensure!(
             fixture.clients[follower]
@@ -366,8 +386,9 @@ async fn a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit() 
     .await?;
     let attributes = json!({"text": "x".repeat(60_000)});
     load_wide_rows(&fixture.clients[leader], 2800, attributes).await?;
-    let reply =
-        (fixture.clients[follower].call(Method::POST, "/write", build_updates(2800))).await?;
+    let reply = fixture.clients[follower]
+        .call(Method::POST, "/write", build_updates(2800))
+        .await?;
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     Ok(())
 }

@@ -21,7 +21,10 @@ fn run_command(fixture: &Fixture, arguments: &str, indexes: &[usize]) -> Result<
 
 fn find_row<'a>(table: &'a str, node_id: &str) -> Result<&'a str> {
     let prefix = format!("{node_id} ");
-    (table.lines().find(|line| line.starts_with(&prefix))).with_context(|| table.to_owned())
+    table
+        .lines()
+        .find(|line| line.starts_with(&prefix))
+        .with_context(|| table.to_owned())
 }
 
 async fn wait_for_status(client: &Client, is_expected: impl Fn(&Value) -> bool) -> Result<()> {

@@ -1,7 +1,7 @@
 //! `proceed-without` in a cluster of mixed releases.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
@@ -10,7 +10,6 @@ use tidegate_check::cluster::{ClusterOptions, LocalCluster, Node};
 use tidegate_check::faults::disk::{copy_directory, empty_directory};
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
-use tidegate_core::Timestamp;
 
 use crate::{expect_success, get_current_binary, get_released_binary};
 
@@ -25,7 +24,9 @@ async fn start_mixed_cluster(upgraded_indexes: &[usize]) -> Result<(TempDir, Loc
     let settings = json!({"dimension": 2, "metric": "l2"});
     expect_success(&cluster.nodes[0], Method::PUT, "notes", settings).await?;
     for &index in upgraded_indexes {
-        (cluster.restart_with_binary(index, get_current_binary())).await?;
+        cluster
+            .restart_with_binary(index, get_current_binary())
+            .await?;
         cluster.wait_until_healthy().await?;
     }
     Ok((directory, cluster))
@@ -79,7 +80,9 @@ async fn request_recovery(cluster: &LocalCluster, receiver: usize, missing: usiz
         json!({"node_ids": [missing_id]}),
     );
     let endpoint = &cluster.nodes[receiver].endpoint;
-    let reply = (endpoint.send_json(Method::POST, path, body, PROGRESS_TIMEOUT)).await;
+    let reply = endpoint
+        .send_json(Method::POST, path, body, PROGRESS_TIMEOUT)
+        .await;
     ensure!(matches!(reply, Ok(Reply::Success(_))), "{reply:?}");
     Ok(())
 }
@@ -136,7 +139,7 @@ async fn write_past_retention(nodes: &[Node]) -> Result<()> {
     for node in nodes {
         wait_until("the log to be truncated", async || {
             let (_, metrics) = node.endpoint.get_text("/metrics").await?;
-            let log_bytes = (metrics.lines()).find_map(|line| {
+            let log_bytes = metrics.lines().find_map(|line| {
                 line.strip_prefix("tidegate_log_size_bytes ")?
                     .parse::<f64>()
                     .ok()
@@ -149,7 +152,7 @@ async fn write_past_retention(nodes: &[Node]) -> Result<()> {
     Ok(())
 }
 
-async fn wait_until_diverged(node: &Node) -> Result<()> {
+async fn wait_until_log_forked(node: &Node) -> Result<()> {
     wait_until("the node to stop as diverged", async || {
         let status = node.endpoint.get_status().await?;
         let cause = status["recovery_cause"].to_string();
@@ -172,7 +175,7 @@ async fn an_abandoned_epoch_does_not_stop_a_majority_of_the_released_build() -> 
         }
         recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
         cluster.heal().await?;
-        wait_until_diverged(&cluster.nodes[0]).await?;
+        wait_until_log_forked(&cluster.nodes[0]).await?;
         assert_only_kept_row(&cluster.nodes[2]).await?;
     }
     Ok(())
@@ -237,7 +240,7 @@ async fn a_checkpoint_of_the_released_build_does_not_replace_lost_writes() -> Re
     recover_and_write(&mut cluster, [2, 1, 0], "kept").await?;
     write_past_retention(&cluster.nodes[1..]).await?;
     cluster.heal().await?;
-    wait_until_diverged(&cluster.nodes[0]).await
+    wait_until_log_forked(&cluster.nodes[0]).await
 }
 
 #[tokio::test]
@@ -263,7 +266,9 @@ async fn a_recovery_by_the_released_build_replaces_the_uncommitted_write_of_a_pa
         &cluster.nodes[leader].endpoint,
         "/v1/collections/notes/write",
     );
-    let reply = (endpoint.send_json(Method::POST, path, write, PROGRESS_TIMEOUT)).await;
+    let reply = endpoint
+        .send_json(Method::POST, path, write, PROGRESS_TIMEOUT)
+        .await;
     ensure!(matches!(reply, Ok(Reply::Error(_))), "{reply:?}");
     upsert_row(&cluster.nodes[2], "kept").await?;
     stop_all_and_roll_back_last_node(&mut cluster, &directory).await?;
@@ -309,10 +314,13 @@ async fn stop_after_consecutive_epochs(is_log_purged: bool) -> Result<(TempDir, 
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn a_descendant_epoch_of_the_released_build_is_no_branch() -> Result<()> {
-    let (_directory, mut cluster) = stop_after_consecutive_epochs(false).await?;
-    cluster.heal().await?;
-    cluster.wait_until_healthy().await?;
-    assert_only_kept_row(&cluster.nodes[2]).await
+    for is_log_purged in [false, true] {
+        let (_directory, mut cluster) = stop_after_consecutive_epochs(is_log_purged).await?;
+        cluster.heal().await?;
+        cluster.wait_until_healthy().await?;
+        assert_only_kept_row(&cluster.nodes[2]).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
@@ -321,29 +329,6 @@ async fn a_node_that_is_an_epoch_behind_recovers_with_the_released_build() -> Re
     let (_directory, mut cluster) = stop_after_consecutive_epochs(false).await?;
     proceed_without(&mut cluster, [2, 0, 1]).await?;
     assert_only_kept_row(&cluster.nodes[2]).await
-}
-
-/// An open bug: `journal/bug-mixed-cluster-reports-false-branch.md`. The upgrade must recover the rows.
-#[tokio::test]
-#[ignore = "needs the released binary"]
-#[should_panic(expected = "no write commits before node 0 is upgraded")]
-async fn a_descendant_epoch_of_the_released_build_is_no_branch_after_a_purge() {
-    let (_directory, mut cluster) = stop_after_consecutive_epochs(true).await.unwrap();
-    cluster.heal().await.unwrap();
-    let (node, write) = (&cluster.nodes[0], build_upsert("new"));
-    let write = expect_success(node, Method::POST, "notes/write", write);
-    let written = tokio::time::timeout(3 * OBSERVATION_TIME, write).await;
-    let is_acknowledged = written.map(Result::unwrap).is_ok();
-    (cluster.restart_with_binary(0, get_current_binary()).await).unwrap();
-    cluster.wait_until_healthy().await.unwrap();
-    assert_only_kept_row(&cluster.nodes[2]).await.unwrap();
-    assert!(
-        is_acknowledged,
-        "no write commits before node 0 is upgraded"
-    );
-    let get = json!({"ids": ["new"], "consistency": "strong"});
-    let response = expect_success(&cluster.nodes[2], Method::POST, "notes/get", get).await;
-    assert_eq!(response.unwrap()["rows"][0]["id"], "new");
 }
 
 #[tokio::test]
@@ -370,36 +355,6 @@ async fn a_released_leader_without_a_quorum_does_not_prevent_a_forced_recovery()
     assert_only_kept_row(&cluster.nodes[follower]).await
 }
 
-/// A forced recovery of the released leader's log would otherwise validate the successor's tokens.
-#[tokio::test]
-#[ignore = "needs the released binary"]
-async fn the_successor_of_a_released_leader_writes_after_its_lease() -> Result<()> {
-    let (_directory, mut cluster) = start_mixed_cluster(&[]).await?;
-    let released = cluster.wait_for_leader().await?;
-    let followers = [1, 2].map(|offset| (released + offset) % 3);
-    let mut restarted = Vec::from(followers);
-    while let Some(index) = restarted.pop() {
-        (cluster.restart_with_binary(index, get_current_binary())).await?;
-        cluster.wait_until_healthy().await?;
-        let leader = cluster.wait_for_leader().await?;
-        if restarted.is_empty() && leader != released {
-            restarted.push(leader);
-        }
-    }
-    let lease_end = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(1);
-    cluster.kill_nodes(&[released]).await?;
-    let node = &cluster.nodes[followers[0]];
-    let response = expect_success(node, Method::POST, "notes/write", build_upsert("a")).await?;
-    let timestamp = Timestamp(
-        response["commit_timestamp"]
-            .to_string()
-            .trim_matches('"')
-            .parse()?,
-    );
-    assert!(u128::from(timestamp.to_unix_millis()) >= lease_end.as_millis());
-    Ok(())
-}
-
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn a_cut_off_node_of_a_mixed_cluster_refuses_writes_before_their_timeout() -> Result<()> {
@@ -409,7 +364,9 @@ async fn a_cut_off_node_of_a_mixed_cluster_refuses_writes_before_their_timeout()
     tokio::time::sleep(OBSERVATION_TIME).await;
     let body = json!({"delete_filter": {"state": 1}, "timeout_ms": 60_000});
     let (path, timeout) = ("/v1/collections/notes/write", Duration::from_secs(20));
-    let reply = (cluster.nodes[0].endpoint).send_json(Method::POST, path, body, timeout);
+    let reply = cluster.nodes[0]
+        .endpoint
+        .send_json(Method::POST, path, body, timeout);
     let reply = reply.await;
     let is_refused = matches!(&reply, Ok(Reply::Error(error)) if error["code"] == "UNAVAILABLE");
     ensure!(is_refused, "{reply:?}");

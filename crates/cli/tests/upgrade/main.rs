@@ -1,10 +1,14 @@
-//! Compatibility with other releases. `.ci/test-upgrade` builds 0.1.0 and runs the tests that need it.
+//! Compatibility with other releases. `.ci/test-upgrade` runs the tests that need the previous one.
 
-mod deletes;
+mod fixture;
 mod forced_recovery;
+mod hub_rows;
 mod later_releases;
+mod migration;
+mod nested_paths;
 mod rolling;
 mod stored_data;
+mod text;
 mod version_skew;
 
 use std::path::{Path, PathBuf};
@@ -22,7 +26,7 @@ fn get_current_binary() -> &'static Path {
 
 fn get_released_binary() -> PathBuf {
     let path = std::env::var_os("TIDEGATE_RELEASED_BINARY");
-    path.expect("TIDEGATE_RELEASED_BINARY must name a build of release 0.1.0")
+    path.expect("TIDEGATE_RELEASED_BINARY must name a build of the previous release")
         .into()
 }
 
@@ -30,8 +34,9 @@ fn get_released_binary() -> PathBuf {
 async fn send_request(node: &Node, method: Method, path: &str, body: Value) -> Result<Reply> {
     let path = format!("/v1/collections/{path}");
     wait_until(&format!("{method} {path}"), async || {
-        let reply =
-            (node.endpoint).send_json(method.clone(), &path, body.clone(), PROGRESS_TIMEOUT);
+        let reply = node
+            .endpoint
+            .send_json(method.clone(), &path, body.clone(), PROGRESS_TIMEOUT);
         let is_final = |error: &Value| {
             let code = error["code"].as_str().and_then(ErrorCode::from_name);
             !code.is_some_and(ErrorCode::is_retryable)
@@ -51,4 +56,8 @@ async fn expect_success(node: &Node, method: Method, path: &str, body: Value) ->
         Reply::Success(body) => Ok(body),
         Reply::Error(error) => bail!("{path} failed: {error}"),
     }
+}
+
+async fn post_request(node: &Node, name: &str, operation: &str, body: Value) -> Result<Value> {
+    expect_success(node, Method::POST, &format!("{name}/{operation}"), body).await
 }

@@ -16,7 +16,6 @@ async fn check_upgrade(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> 
     let directory = tempfile::tempdir()?;
     let workload = WorkloadOptions {
         seed,
-        has_version_1_nodes: false,
         rate: 300,
         sessions: 30,
         rows: 5000,

@@ -1,245 +1,151 @@
-//! This build reads the data directories, backups and tokens of the released one.
+//! This build reads the data directories, backups and tokens of every release.
 
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tidegate_check::cluster::{ClusterOptions, LocalCluster, Node};
-use tidegate_check::faults::disk::list_files;
-use tidegate_check::rows::generate_vector;
-use tidegate_check::transport::{Method, Reply};
-use tidegate_check::wait::wait_until;
+use tidegate_check::faults::disk::empty_directory;
+use tidegate_check::transport::Method;
 use uuid::Uuid;
 
-use crate::{expect_success, get_current_binary, get_released_binary, send_request};
+use crate::fixture::Fixture;
+use crate::{expect_success, get_current_binary, get_released_binary, post_request};
 
-/// The name, dimension and metric of each collection. Long vectors have their own storage.
-const COLLECTIONS: [(&str, usize, &str); 2] = [("short", 64, "l2"), ("long", 768, "cosine")];
-const ROW_COUNT: u64 = 5000;
-const ROWS_PER_WRITE: u64 = 500;
+const RELEASED_VERSIONS: [u32; 3] = [1, 2, 3];
 
-async fn post_request(node: &Node, name: &str, operation: &str, body: Value) -> Result<Value> {
-    expect_success(node, Method::POST, &format!("{name}/{operation}"), body).await
-}
-
-async fn load_rows(node: &Node) -> Result<()> {
-    for (name, dimension, metric) in COLLECTIONS {
-        let settings = json!({"dimension": dimension, "metric": metric});
-        expect_success(node, Method::PUT, name, settings).await?;
-        for first in (0..ROW_COUNT).step_by(ROWS_PER_WRITE as usize) {
-            let upserts = (first..first + ROWS_PER_WRITE).map(|row| {
-                let time = format!("2026-01-01T{:02}:00:00-05:00", row % 24);
-                json!({
-                    "id": row.to_string(),
-                    "vector": generate_vector(row, dimension),
-                    "attributes": {"group": row % 10, "time": time},
-                })
-            });
-            post_request(
-                node,
-                name,
-                "write",
-                json!({"upserts": Vec::from_iter(upserts)}),
-            )
-            .await?;
-        }
+/// Asserts that searches find rows of `name` by their own vectors.
+async fn assert_rows_are_found(fixture: &Fixture, node: &Node, name: &str) -> Result<()> {
+    let rows = fixture.expected["rows"][name]
+        .as_array()
+        .context("no rows")?;
+    for row in rows.iter().step_by(rows.len() / 5) {
+        let search = json!({"vector": row["vector"], "k": 1, "token": fixture.expected["token"]});
+        let response = post_request(node, name, "search", search).await?;
+        assert_eq!(response["hits"][0]["id"], row["id"], "{name}");
     }
     Ok(())
 }
 
-/// Returns every row and the hits of an exact search, for each collection.
-async fn read_contents(node: &Node, token: &Value) -> Result<Vec<Value>> {
-    let mut contents = Vec::new();
-    for (name, dimension, _) in COLLECTIONS {
-        let mut request = json!({"token": token, "limit": 1000});
-        loop {
-            let page = post_request(node, name, "scan", request.clone()).await?;
-            contents.extend_from_slice(page["rows"].as_array().context("no rows")?);
-            if page["next_cursor"].is_null() {
-                break;
-            }
-            request["cursor"] = page["next_cursor"].clone();
-        }
-        let search = json!({"token": token, "vector": generate_vector(1, dimension), "k": 100, "exact": true});
-        let response = post_request(node, name, "search", search).await?;
-        let hits = response["hits"].as_array().context("no hits")?;
-        contents.extend(hits.iter().map(|hit| json!({"hit": hit["id"]})));
-    }
-    Ok(contents)
-}
-
-fn assert_equal_contents(actual: &[Value], expected: &[Value]) {
-    assert!(expected.len() > ROW_COUNT as usize);
-    assert_eq!(actual.len(), expected.len());
-    for (actual, expected) in actual.iter().zip(expected) {
-        assert_eq!(actual, expected);
-    }
-}
-
-async fn upgrade_after_crash(cluster: &mut LocalCluster) -> Result<()> {
-    let indexes = Vec::from_iter(0..cluster.nodes.len());
-    cluster.kill_nodes(&indexes).await?;
-    for index in indexes {
-        cluster
-            .restart_with_binary(index, get_current_binary())
-            .await?;
-    }
-    cluster.wait_until_healthy().await?;
-    cluster.wait_until_upgraded().await.map(drop)
-}
-
-/// Makes every node write its checkpoints and index files.
-async fn save_files(cluster: &mut LocalCluster) -> Result<()> {
-    for index in 0..cluster.nodes.len() {
-        cluster
-            .restart_with_binary(index, &get_released_binary())
-            .await?;
-    }
-    cluster.wait_until_healthy().await
-}
-
-async fn read_metric(node: &Node, name: &str) -> Result<f64> {
-    let (_, metrics) = node.endpoint.get_text("/metrics").await?;
-    let value = metrics.lines().find_map(|line| line.strip_prefix(name));
-    Ok(value.context("the metric is missing")?.trim().parse()?)
+async fn write_rows(node: &Node, write: Value) -> Result<Value> {
+    Ok(post_request(node, "short", "write", write).await?["token"].take())
 }
 
 #[tokio::test]
+async fn a_single_node_loads_its_checkpoint_log_and_indexes() -> Result<()> {
+    for version in RELEASED_VERSIONS {
+        let mut fixture = Fixture::extract(version, "single").await?;
+        // The second start reads what this build has made of the files. The first replaces the graph.
+        for rebuilt_count in [1_500.0, 0.0] {
+            fixture.start_nodes().await?;
+            let node = &fixture.cluster.nodes[0];
+            fixture.assert_rows(node).await?;
+            for name in ["short", "long", "graph"] {
+                assert_rows_are_found(&fixture, node, name).await?;
+            }
+            let (_, metrics) = node.endpoint.get_text("/metrics").await?;
+            let prefix = "tidegate_index_inserted_rows_total ";
+            let value = metrics.lines().find_map(|line| line.strip_prefix(prefix));
+            let inserted_count: f64 = value.context("the metric is missing")?.parse()?;
+            // The smaller of the two saved indexes has more rows than this.
+            assert!(
+                inserted_count < rebuilt_count + 500.0,
+                "version {version}: {inserted_count} rows were indexed"
+            );
+            write_rows(node, json!({"deletes": ["absent"]})).await?;
+            fixture.cluster.nodes[0].terminate().await?;
+        }
+        fixture.cluster.check_logs()?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn replicas_keep_their_rows_and_send_them_to_an_emptied_one() -> Result<()> {
+    for version in RELEASED_VERSIONS {
+        let mut fixture = Fixture::extract(version, "replicas").await?;
+        empty_directory(&fixture.cluster.nodes[2].description.data_dir)?;
+        fixture.start_nodes().await?;
+        for node in &fixture.cluster.nodes {
+            fixture.assert_rows(node).await?;
+            write_rows(node, json!({"delete_filter": {"group": -1}})).await?;
+        }
+        fixture.cluster.check_logs()?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shard_map_keeps_its_layout_and_deletes_reach_the_stored_copies() -> Result<()> {
+    for version in RELEASED_VERSIONS {
+        let mut fixture = Fixture::extract(version, "sharded").await?;
+        fixture.start_nodes().await?;
+        let node = &fixture.cluster.nodes[1];
+        fixture.assert_rows(node).await?;
+        assert_rows_are_found(&fixture, node, "short").await?;
+        let token = write_rows(node, json!({"delete_filter": {"group": {"$gte": 0}}})).await?;
+        let search = json!({"token": token, "vector": vec![1; 32], "k": 10, "exact": true});
+        let response = post_request(node, "short", "search", search).await?;
+        assert_eq!(response["hits"], json!([]));
+        let shards = fixture.cluster.wait_until_settled().await?;
+        for field in ["layout", "neighborhood_collections"] {
+            assert!(!shards["active"][field].is_null());
+            assert_eq!(shards["active"][field], fixture.expected["layout"][field]);
+        }
+        fixture.cluster.check_logs()?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_restores_every_row() -> Result<()> {
+    for version in RELEASED_VERSIONS {
+        let fixture = Fixture::extract(version, "replicas").await?;
+        let directory = tempfile::tempdir()?;
+        let options = ClusterOptions::new(get_current_binary(), 1);
+        let cluster = LocalCluster::start(&options, directory.path()).await?;
+        let node = &cluster.nodes[0];
+        let output = Command::new(get_current_binary())
+            .args(["restore", "--url", &node.description.url])
+            .arg(fixture.get_backup_path())
+            .output()?;
+        assert!(output.status.success(), "{output:?}");
+        let token = write_rows(node, json!({})).await?;
+        fixture.compare_rows(node, &token, &[]).await?;
+    }
+    Ok(())
+}
+
+/// The `request_id`s in the fixtures have expired, so this needs a running node.
+#[tokio::test]
 #[ignore = "needs the released binary"]
-async fn checkpoints_index_files_the_log_and_tokens_give_the_same_state() -> Result<()> {
+async fn a_repeat_returns_the_result_that_the_released_build_stored() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = ClusterOptions::new(get_released_binary(), 1);
     let mut cluster = LocalCluster::start(&options, directory.path()).await?;
-    load_rows(&cluster.nodes[0]).await?;
-    wait_until("an index file for each collection", async || {
-        let inserted_count =
-            read_metric(&cluster.nodes[0], "tidegate_index_inserted_rows_total").await?;
-        ensure!(
-            inserted_count >= 2.0 * ROW_COUNT as f64,
-            "{inserted_count} rows are indexed"
-        );
-        let mut files = list_files(directory.path())?;
-        files.retain(|path| {
-            path.extension()
-                .is_some_and(|extension| extension == "index")
-        });
-        ensure!(files.len() == COLLECTIONS.len(), "there are {files:?}");
-        Ok(())
-    })
-    .await?;
-    save_files(&mut cluster).await?;
-
-    // These writes are only in the log. Release 0.1.0 compares the times as text, and lets an update
-    // restore a row that the filter deletes.
-    let node = &cluster.nodes[0];
-    let is_first_release = node.endpoint.get_status().await?["build"].is_null();
-    let updated_id = if is_first_release { "5" } else { "11" };
-    for (name, ..) in COLLECTIONS {
-        for write in [
-            json!({"delete_filter": {"group": {"$in": [3, 4]}}}),
-            json!({"delete_filter": {"time": {"$lt": "2026-01-01T03:00:00Z"}}}),
-            json!({"delete_filter": {"group": 5}, "updates": [{"id": updated_id, "attributes": {"a": 1}}]}),
-            json!({"deletes": ["6"], "updates": [{"id": "7", "attributes": {"time": null}}]}),
-        ] {
-            post_request(node, name, "write", write).await?;
-        }
-        let write = json!({"deletes": ["8"], "conditions": [{"id": "8", "commit_timestamp": "0"}]});
-        let reply = send_request(node, Method::POST, &format!("{name}/write"), write).await?;
-        assert!(matches!(reply, Reply::Error(_)), "{reply:?}");
-    }
-    let expected = read_contents(
-        node,
-        &post_request(node, "short", "write", json!({})).await?["token"],
-    )
-    .await?;
-    let last_write = json!({"deletes": ["6"], "request_id": Uuid::now_v7().to_string()});
-    let response = post_request(node, "short", "write", last_write.clone()).await?;
-
-    upgrade_after_crash(&mut cluster).await?;
-    let node = &cluster.nodes[0];
-    let repeated = post_request(node, "short", "write", last_write).await?;
-    assert_eq!(repeated["commit_timestamp"], response["commit_timestamp"]);
-    assert_equal_contents(&read_contents(node, &response["token"]).await?, &expected);
-    for (name, dimension, _) in COLLECTIONS {
-        let search = json!({"vector": generate_vector(9, dimension), "k": 1});
-        assert_eq!(
-            post_request(node, name, "search", search).await?["hits"][0]["id"],
-            "9"
-        );
-    }
-    let inserted_count = read_metric(node, "tidegate_index_inserted_rows_total").await?;
-    assert!(
-        inserted_count < ROW_COUNT as f64,
-        "{inserted_count} rows were indexed again"
-    );
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "needs the released binary"]
-async fn a_shard_map_keeps_its_layout_and_deletes_reach_the_stored_copies() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let options = ClusterOptions::new(get_released_binary(), 1).with_shards(3, 1);
-    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
-    load_rows(&cluster.nodes[0]).await?;
-    cluster
-        .start_resharding(json!({"placement": "neighborhood"}))
-        .await?;
-    let layout = cluster.wait_until_settled().await?["active"].take();
-    assert_eq!(layout["neighborhood_collections"], json!(["short", "long"]));
-    let token = post_request(&cluster.nodes[0], "short", "write", json!({})).await?["token"].take();
-    let expected = read_contents(&cluster.nodes[1], &token).await?;
-    save_files(&mut cluster).await?;
-
-    upgrade_after_crash(&mut cluster).await?;
-    let node = &cluster.nodes[1];
-    assert_equal_contents(&read_contents(node, &token).await?, &expected);
-    for (name, dimension, _) in COLLECTIONS {
-        let write = json!({"delete_filter": {"group": {"$gte": 0}}});
-        let token = &post_request(node, name, "write", write).await?["token"];
-        let search = json!({"token": token, "vector": generate_vector(1, dimension), "k": 10, "exact": true});
-        assert_eq!(
-            post_request(node, name, "search", search).await?["hits"],
-            json!([])
-        );
-    }
-    assert!(layout["layout"].is_string());
-    assert_eq!(
-        cluster.wait_until_settled().await?["active"]["layout"],
-        layout["layout"]
-    );
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "needs the released binary"]
-async fn a_backup_restores_every_row() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let backup_path = directory.path().join("backup");
-    let mut contents = Vec::new();
-    for (binary, command) in [
-        (&*get_released_binary(), "backup"),
-        (get_current_binary(), "restore"),
-    ] {
-        let cluster_directory = tempfile::tempdir()?;
-        let cluster =
-            LocalCluster::start(&ClusterOptions::new(binary, 1), cluster_directory.path()).await?;
+    let settings = json!({"dimension": 2, "metric": "l2"});
+    expect_success(&cluster.nodes[0], Method::PUT, "short", settings).await?;
+    // The first result is in a checkpoint, and the second only in the log.
+    let mut results = Vec::new();
+    for _ in 0..2 {
+        cluster
+            .restart_with_binary(0, &get_released_binary())
+            .await?;
         let node = &cluster.nodes[0];
-        if command == "backup" {
-            load_rows(node).await?;
-        }
-        let arguments = [command, "--url", &node.description.url];
-        let output = Command::new(binary)
-            .args(arguments)
-            .arg(&backup_path)
-            .output()?;
-        assert!(output.status.success(), "{output:?}");
-        let token = &post_request(node, "short", "write", json!({})).await?["token"];
-        let mut rows = read_contents(node, token).await?;
-        rows.iter_mut()
-            .for_each(|row| row["commit_timestamp"] = Value::Null);
-        contents.push(rows);
+        write_rows(node, json!({"upserts": [{"id": "a", "vector": [1, 2]}]})).await?;
+        let write = json!({"deletes": ["a"], "request_id": Uuid::now_v7().to_string()});
+        results.push((
+            write.clone(),
+            post_request(node, "short", "write", write).await?,
+        ));
     }
-    assert_equal_contents(&contents[1], &contents[0]);
+    cluster.kill_nodes(&[0]).await?;
+    cluster.restart_with_binary(0, get_current_binary()).await?;
+    cluster.wait_until_upgraded().await?;
+    for (write, first) in results {
+        let repeated = post_request(&cluster.nodes[0], "short", "write", write).await?;
+        assert_eq!(repeated["commit_timestamp"], first["commit_timestamp"]);
+        assert_eq!(repeated["deleted_count"], 1);
+    }
     Ok(())
 }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidegate_check::cluster::{ClusterOptions, LocalCluster};
 use tidegate_check::faults::disk::{empty_directory, list_files};
-use tidegate_check::transport::Method;
-use tidegate_check::wait::wait_until;
+use tidegate_check::transport::{Method, Reply};
+use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
 use tidegate_core::{ClusterVersion, RELEASE_VERSION};
 use tokio::time::sleep;
 
@@ -18,14 +18,6 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 /// With three replicas of one shard: a log node and an index node, and their entries in a status.
 const NODES: [(usize, &str); 2] = [(2, "/members/2"), (5, "/index_nodes/2")];
 
-/// Returns the version at which a cluster of the released build runs.
-async fn wait_for_released_version(cluster: &LocalCluster) -> Result<u64> {
-    if cluster.nodes[0].endpoint.get_status().await?["build"].is_null() {
-        return Ok(1);
-    }
-    cluster.wait_until_upgraded().await
-}
-
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
@@ -33,7 +25,7 @@ async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
         let directory = tempfile::tempdir()?;
         let options = ClusterOptions::new(get_released_binary(), 3).with_shards(1, 1);
         let mut cluster = LocalCluster::start(&options, directory.path()).await?;
-        let released_version = wait_for_released_version(&cluster).await?;
+        let released_version = cluster.wait_until_upgraded().await?;
         for index in (0..cluster.nodes.len()).filter(|&index| index != old_index) {
             cluster
                 .restart_with_binary(index, get_current_binary())
@@ -73,9 +65,13 @@ async fn one_released_or_stopped_node_holds_the_version_back() -> Result<()> {
 #[ignore = "needs the released binary"]
 async fn a_node_can_return_to_the_released_build_until_the_version_rises() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let options = ClusterOptions::new(get_released_binary(), 3);
+    let options = ClusterOptions::new(get_released_binary(), 3).with_shards(1, 1);
     let mut cluster = LocalCluster::start(&options, directory.path()).await?;
-    cluster.restart_with_binary(0, get_current_binary()).await?;
+    for index in [0, 3] {
+        cluster
+            .restart_with_binary(index, get_current_binary())
+            .await?;
+    }
     let node = &cluster.nodes[0];
     expect_success(
         node,
@@ -89,9 +85,11 @@ async fn a_node_can_return_to_the_released_build_until_the_version_rises() -> Re
     expect_success(node, Method::POST, "notes/write", write).await?;
     cluster.wait_until_healthy().await?;
 
-    cluster
-        .restart_with_binary(0, &get_released_binary())
-        .await?;
+    for index in [3, 0] {
+        cluster
+            .restart_with_binary(index, &get_released_binary())
+            .await?;
+    }
     cluster.wait_until_healthy().await?;
     let (node, read) = (
         &cluster.nodes[0],
@@ -108,13 +106,6 @@ async fn a_node_can_return_to_the_released_build_until_the_version_rises() -> Re
 #[tokio::test]
 #[ignore = "needs the released binary"]
 async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()> {
-    let version = std::process::Command::new(get_released_binary())
-        .arg("--version")
-        .output()?;
-    let expected_message = match String::from_utf8(version.stdout)?.trim() {
-        "tidegate 0.1.0" => "cannot write to the data directory",
-        _ => "the highest that release",
-    };
     let directory = tempfile::tempdir()?;
     let options = ClusterOptions::new(get_current_binary(), 3).with_shards(1, 1);
     let mut cluster = LocalCluster::start(&options, directory.path()).await?;
@@ -132,7 +123,7 @@ async fn the_released_build_can_neither_open_a_directory_nor_join() -> Result<()
         })
         .await?;
         let log = node.read_log();
-        assert!(log.contains(expected_message), "{log}");
+        assert!(log.contains("the highest that release"), "{log}");
         assert_eq!(list_files(&data_directory)?, files);
 
         empty_directory(&data_directory)?;
@@ -174,4 +165,51 @@ async fn upgraded_nodes_restart_while_the_released_one_is_down() -> Result<()> {
         expect_success(node, Method::PUT, &node.description.id, settings).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn the_released_build_installs_a_checkpoint_of_this_one() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_released_binary(), 3);
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    for index in 0..2 {
+        cluster
+            .restart_with_binary(index, get_current_binary())
+            .await?;
+        cluster.wait_until_healthy().await?;
+    }
+    cluster.nodes[2].kill().await?;
+    empty_directory(&cluster.nodes[2].description.data_dir)?;
+    let upserts = ["kept", "purged"].map(|id| json!({"id": id, "vector": [1, 2]}));
+    for (method, path, body) in [
+        (
+            Method::PUT,
+            "notes",
+            json!({"dimension": 2, "metric": "l2"}),
+        ),
+        (Method::POST, "notes/rebuild", json!({"index": "graph"})),
+        (Method::POST, "notes/write", json!({"upserts": upserts})),
+        (Method::POST, "notes/write", json!({"deletes": ["purged"]})),
+    ] {
+        expect_success(&cluster.nodes[0], method, path, body).await?;
+    }
+    for node in &cluster.nodes[..2] {
+        let reply = node
+            .endpoint
+            .send_json(
+                Method::POST,
+                "/v1/cluster/purge",
+                json!({}),
+                PROGRESS_TIMEOUT,
+            )
+            .await;
+        ensure!(matches!(reply, Ok(Reply::Success(_))), "{reply:?}");
+    }
+    cluster.heal().await?;
+    cluster.wait_until_healthy().await?;
+    let read = json!({"consistency": "strong", "on_lag": "wait"});
+    let response = expect_success(&cluster.nodes[2], Method::POST, "notes/count", read).await?;
+    assert_eq!(response["count"], 1);
+    cluster.check_logs()
 }

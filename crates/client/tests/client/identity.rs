@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tidegate_client::proto::{ConditionalDelete, MemberStatus, WriteRequest};
+use tidegate_client::proto::MemberStatus;
 use tidegate_client::{Client, ClientOptions, ErrorCode, Route};
 
 use crate::mock::{Behavior, MockCluster};
-use crate::{LONG_TIMEOUT_MS, create_search, create_write, search_for_node_id};
+use crate::{create_search, create_write, search_for_node_id};
 
 #[tokio::test]
 async fn node_of_another_cluster_gets_no_request() {
@@ -14,7 +14,7 @@ async fn node_of_another_cluster_gets_no_request() {
         let cluster = MockCluster::start(3).await;
         let client = cluster.connect().await;
         // The seed's address is reused.
-        cluster.nodes[2].lock().cluster_id = other_cluster_id;
+        cluster.nodes[2].lock().state.cluster_id = other_cluster_id;
         cluster.nodes[2]
             .lock()
             .next_behaviors
@@ -39,32 +39,6 @@ async fn node_of_another_cluster_gets_no_request() {
             .unwrap_err();
         assert_eq!(cluster.count_received()[2], 1);
     }
-}
-
-#[tokio::test]
-async fn first_release_gets_no_delete_that_it_would_change() {
-    let cluster = MockCluster::start(1).await;
-    let client = cluster.connect().await;
-    let create_delete = |filter: &str| WriteRequest {
-        delete_filter: filter.into(),
-        ..create_write(LONG_TIMEOUT_MS)
-    };
-    let conditional_delete = WriteRequest {
-        delete_if: Some(ConditionalDelete::default()),
-        ..create_write(LONG_TIMEOUT_MS)
-    };
-    for write in [
-        conditional_delete,
-        create_delete(r#"{"time": {"$lt": "2026-03-01T12:00:00Z"}}"#),
-        create_delete(r#"{"owner": {"$nin": ["6f1c2a9e-3b4d-4e5f-8a7b-9c0d1e2f3a4b"]}}"#),
-        create_delete(r#"{"$not": {"serials": [123456789012345678901234567890]}}"#),
-    ] {
-        let error = client.write(write, &Route::Any).await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::FailedPrecondition, "{error}");
-    }
-    let write = create_delete(r#"{"team": "sales"}"#);
-    client.write(write, &Route::Any).await.unwrap();
-    assert_eq!(cluster.count_received(), [1]);
 }
 
 #[tokio::test]
@@ -94,7 +68,9 @@ async fn log_nodes_get_the_searches_while_no_index_node_is_ready() {
     for (is_ready, expected) in [(true, "r1"), (false, "r0"), (true, "r1")] {
         cluster.nodes[1].lock().state.is_ready = is_ready;
         let wait = async { while search_for_node_id(&client, &Route::Any).await != expected {} };
-        (tokio::time::timeout(Duration::from_secs(30), wait).await).unwrap();
+        tokio::time::timeout(Duration::from_secs(30), wait)
+            .await
+            .unwrap();
     }
 }
 

@@ -6,6 +6,7 @@ mod mock;
 mod proxy;
 mod recovery;
 mod slow_link;
+mod token_lists;
 
 use futures::future::join_all;
 use mock::{Behavior, MockCluster, WATERMARK, create_token};
@@ -181,7 +182,10 @@ async fn session_token_covers_every_answer_and_never_decreases() {
     session.read(create_search()).await.unwrap();
     assert_eq!(session.get_token(), create_token(WATERMARK + 5));
 
-    let sent_tokens: Vec<_> = (cluster.nodes[0].lock().received.iter())
+    let sent_tokens: Vec<_> = cluster.nodes[0]
+        .lock()
+        .received
+        .iter()
         .filter_map(|body| match body {
             request::Body::Search(search) => Some(search.options.clone()?.token),
             _ => None,

@@ -34,8 +34,6 @@ pub struct NodeScript {
     /// Used before `behavior`, last first.
     pub next_behaviors: Vec<Behavior>,
     pub state: NodeState,
-    /// Only the status reports it, as in release 0.1.0.
-    pub cluster_id: Option<u64>,
     pub received: Vec<request::Body>,
     /// Each call holds a clone until the client resets it.
     pub open_calls: Arc<()>,
@@ -48,8 +46,6 @@ pub struct MockCluster {
     pub nodes: Vec<Mutex<NodeScript>>,
     /// If set, each status has these members and is not ready, as while a node catches up.
     pub old_members: Mutex<Option<Vec<MemberStatus>>>,
-    /// The version in each status.
-    pub cluster_version: Mutex<u32>,
     /// The nodes from this index on are listed as index nodes.
     member_count: usize,
     pause_count: AtomicUsize,
@@ -82,9 +78,10 @@ impl MockCluster {
                 is_ready: true,
                 watermark: WATERMARK,
                 forward_credit: 100,
+                cluster_id: Some(7),
+                max_cluster_version: 3,
                 ..NodeState::default()
             },
-            cluster_id: Some(7),
             received: Vec::new(),
             open_calls: Arc::default(),
             is_key_refused: false,
@@ -94,7 +91,6 @@ impl MockCluster {
             urls: listeners.iter().map(get_url).collect(),
             nodes: (0..node_count).map(create_script).map(Mutex::new).collect(),
             old_members: Mutex::default(),
-            cluster_version: Mutex::default(),
             member_count,
             pause_count: AtomicUsize::new(0),
         });
@@ -153,7 +149,7 @@ impl MockCluster {
         for Request { id, body } in frame.requests {
             let body = body.unwrap();
             let answer = if matches!(body, request::Body::Status(_)) {
-                response::Body::Status(self.create_status(node.cluster_id))
+                response::Body::Status(self.create_status(node.state.cluster_id))
             } else {
                 node.received.push(body.clone());
                 match node.next_behaviors.pop().unwrap_or(node.behavior.clone()) {
@@ -175,8 +171,13 @@ impl MockCluster {
             });
         }
         let state = Some(node.state.clone());
-        Ok((!matches!(node.behavior, Behavior::Ignore))
-            .then_some(ResponseFrame { responses, state }))
+        Ok(
+            (!matches!(node.behavior, Behavior::Ignore)).then_some(ResponseFrame {
+                responses,
+                state,
+                received_bytes: None,
+            }),
+        )
     }
 
     fn create_status(&self, cluster_id: Option<u64>) -> StatusResponse {
@@ -189,16 +190,18 @@ impl MockCluster {
                 url: url.clone(),
                 ..MemberStatus::default()
             });
-        let index_nodes = (members.clone().skip(self.member_count)).map(|member| IndexNodeStatus {
-            node_id: member.node_id,
-            url: member.url,
-            is_ready: true,
-            ..IndexNodeStatus::default()
-        });
+        let index_nodes = members
+            .clone()
+            .skip(self.member_count)
+            .map(|member| IndexNodeStatus {
+                node_id: member.node_id,
+                url: member.url,
+                is_ready: true,
+                ..IndexNodeStatus::default()
+            });
         let old_members = self.old_members.lock().clone();
         StatusResponse {
             is_ready: old_members.is_none(),
-            cluster_version: *self.cluster_version.lock(),
             cluster_id: cluster_id.map(|id| format!("{id:016x}")),
             index_nodes: index_nodes.collect(),
             members: old_members.unwrap_or_else(|| members.take(self.member_count).collect()),
@@ -251,6 +254,7 @@ fn create_answer(state: &NodeState, body: &request::Body) -> response::Body {
     let token = create_token(state.watermark);
     match body {
         request::Body::Write(_) => response::Body::Write(WriteResponse {
+            key: String::new(),
             deleted_count: None,
             commit_timestamp: state.watermark,
             token,

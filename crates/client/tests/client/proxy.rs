@@ -3,8 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidegate_client::proto::{CountRequest, WriteRequest};
-use tidegate_client::{Client, ClientOptions, Connection, ConnectionOptions, ErrorCode, Route};
+use tidegate_client::proto::{
+    BatchSearchRequest, CountRequest, CreateCollectionRequest, Query, SearchRequest, TextQuery,
+    UpdateCollectionRequest, WriteRequest,
+};
+use tidegate_client::{
+    Client, ClientOptions, Connection, ConnectionOptions, Error, ErrorCode, Route,
+};
 
 use crate::mock::{Behavior, MockCluster};
 
@@ -14,7 +19,9 @@ async fn wait_until(condition: impl Fn() -> bool) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(30), wait).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(30), wait)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -71,18 +78,54 @@ async fn a_connecting_node_is_silent_only_after_the_connect_timeout() {
 }
 
 #[tokio::test]
-async fn a_connection_follows_the_cluster_version_of_an_older_release() {
-    let cluster = MockCluster::start(1).await;
-    let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
-    let write = WriteRequest {
-        delete_if: Some(Default::default()),
-        ..WriteRequest::default()
+async fn release_0_3_gets_no_field_that_it_would_ignore() {
+    let search = SearchRequest {
+        text: Some(TextQuery::default()),
+        ..SearchRequest::default()
     };
-    let error = connection.call(write.clone()).await.unwrap_err();
-    assert_eq!(error.code, ErrorCode::FailedPrecondition);
-    *cluster.cluster_version.lock() = 2;
-    connection.call(write).await.unwrap();
-    assert_eq!(cluster.count_received(), [1]);
+    let query = Query {
+        text: Some(TextQuery::default()),
+        ..Query::default()
+    };
+    let batch = BatchSearchRequest {
+        searches: vec![Query::default(), query],
+        ..BatchSearchRequest::default()
+    };
+    let creation = CreateCollectionRequest {
+        text_attributes: vec!["body".into()],
+        ..CreateCollectionRequest::default()
+    };
+    for (max_cluster_version, expected_count) in [(3, 0), (4, 4)] {
+        let cluster = MockCluster::start(1).await;
+        cluster.nodes[0].lock().state.max_cluster_version = max_cluster_version;
+        cluster.nodes[0].lock().behavior = Behavior::Fail(Error::invalid_argument("received"));
+        let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
+        let errors = [
+            connection.call(search.clone()).await.unwrap_err(),
+            connection.call(batch.clone()).await.unwrap_err(),
+            connection.call(creation.clone()).await.unwrap_err(),
+            connection
+                .call(UpdateCollectionRequest::default())
+                .await
+                .unwrap_err(),
+        ];
+        assert_eq!(cluster.count_received(), [expected_count]);
+        for error in errors {
+            let is_refused = error.code == ErrorCode::FailedPrecondition;
+            assert_eq!(is_refused, max_cluster_version == 3, "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_release_before_0_3_gets_no_request() {
+    let cluster = MockCluster::start(1).await;
+    cluster.nodes[0].lock().state.max_cluster_version = 0;
+    let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
+    let error = connection.call(WriteRequest::default()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains("before 0.3.0"), "{error}");
+    assert_eq!(cluster.count_received(), [0]);
 }
 
 #[tokio::test]

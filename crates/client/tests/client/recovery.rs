@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidegate_client::proto::{ConditionalDelete, MemberStatus, WriteOperation};
+use tidegate_client::proto::{MemberStatus, WriteOperation};
 use tidegate_client::{Client, ClientOptions, Error, ErrorCode, Route, is_refused_repeat};
+use tidegate_core::{Timestamp, Watermark};
 
 use crate::mock::{Behavior, MockCluster};
 use crate::{LONG_TIMEOUT_MS, create_write, search_for_node_id};
@@ -36,29 +37,37 @@ async fn refusal_of_a_repeat_leaves_the_earlier_call_open() {
 }
 
 #[tokio::test]
+async fn denial_by_the_log_holds_for_an_uncertain_copy() {
+    let denial = Error::new(ErrorCode::PermissionDenied, "outside the scope");
+    let logged_denial = denial.clone().with_watermark(Watermark(Timestamp(7)));
+    for (refusal, expected) in [
+        (logged_denial, ErrorCode::PermissionDenied),
+        (denial, ErrorCode::OutcomeUnknown),
+    ] {
+        let cluster = MockCluster::start(1).await;
+        let client = cluster.connect().await;
+        cluster.set_behavior(&Behavior::Fail(refusal));
+        let timeout = Behavior::Fail(Error::outcome_unknown("timeout"));
+        cluster.nodes[0].lock().next_behaviors = vec![timeout];
+        let write = client.write(create_write(LONG_TIMEOUT_MS), &Route::Any);
+        assert_eq!(write.await.unwrap_err().code, expected);
+        assert_eq!(cluster.count_received(), [2]);
+    }
+}
+
+#[tokio::test]
 async fn timeout_quotes_the_earlier_refusal() {
     let cluster = MockCluster::start(1).await;
     let client = cluster.connect().await;
     cluster.set_behavior(&Behavior::PauseUpTo(1));
     let refusal = Error::overloaded("send 2 MiB at most", 1);
     cluster.nodes[0].lock().next_behaviors = vec![Behavior::Fail(refusal)];
-    let error = (client.write(create_write(2000), &Route::Any).await).unwrap_err();
+    let error = client
+        .write(create_write(2000), &Route::Any)
+        .await
+        .unwrap_err();
     assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
     assert!(error.message.contains("send 2 MiB at most"), "{error}");
-}
-
-#[tokio::test]
-async fn retry_that_reaches_the_first_release_leaves_the_outcome_open() {
-    let cluster = MockCluster::start(1).await;
-    cluster.nodes[0].lock().state.max_cluster_version = 3;
-    cluster.nodes[0].lock().state.cluster_id = Some(7);
-    let client = cluster.connect().await;
-    cluster.nodes[0].lock().state.max_cluster_version = 0;
-    cluster.nodes[0].lock().next_behaviors = vec![Behavior::Disconnect];
-    let mut write = create_write(LONG_TIMEOUT_MS);
-    write.delete_if = Some(ConditionalDelete::default());
-    let error = client.write(write, &Route::Any).await.unwrap_err();
-    assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
 }
 
 #[tokio::test]
@@ -94,7 +103,9 @@ async fn member_list_of_a_node_that_catches_up_removes_no_member() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(60), wait).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(60), wait)
+        .await
+        .unwrap();
     assert!(is_member("r0") && is_member("r1"));
 }
 

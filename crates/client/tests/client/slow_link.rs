@@ -1,4 +1,4 @@
-//! Large requests and responses that take long to arrive.
+//! Large responses that take long to arrive.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -8,8 +8,8 @@ use tidegate_client::{Client, ClientOptions, Error, ErrorCode, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::create_search;
 use crate::mock::{Behavior, MockCluster};
-use crate::{LONG_TIMEOUT_MS, create_search, create_write};
 
 /// A node's other frames are smaller.
 const LARGE_FRAME_BYTES: u32 = 16 << 10;
@@ -114,39 +114,4 @@ async fn download_that_would_miss_the_deadline_is_hedged() {
         ..Link::default()
     };
     assert_eq!(read_large_response(link).await.code, ErrorCode::NotFound);
-}
-
-/// An open bug: `journal/bug-slow-uplink-fails-large-writes.md`.
-#[tokio::test]
-#[should_panic(expected = "the client reconnected during the upload")]
-async fn keepalive_does_not_abort_a_slow_upload() {
-    let cluster = MockCluster::start(1).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let urls = [format!("http://{}", listener.local_addr().unwrap())];
-    let options = ClientOptions {
-        discover_members: false,
-        ..ClientOptions::default()
-    };
-    let session = Client::new(&urls, options).unwrap().create_session();
-    let wait_for_reconnection = async {
-        let (mut client_reader, mut client_writer) =
-            listener.accept().await.unwrap().0.into_split();
-        let node = TcpStream::connect(cluster.urls[0].trim_start_matches("http://")).await;
-        let (mut node_reader, mut node_writer) = node.unwrap().into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
-        tokio::spawn(async move {
-            let mut chunk = [0; 1024];
-            while let Ok(length @ 1..) = client_reader.read(&mut chunk).await {
-                node_writer.write_all(&chunk[..length]).await.unwrap();
-                tokio::time::sleep(Duration::from_millis(30)).await;
-            }
-        });
-        listener.accept().await.unwrap();
-    };
-    let mut request = create_write(LONG_TIMEOUT_MS);
-    request.collection = "x".repeat(1 << 20);
-    tokio::select! {
-        result = session.write(request) => drop(result.unwrap()),
-        () = wait_for_reconnection => panic!("the client reconnected during the upload"),
-    }
 }

@@ -1,7 +1,7 @@
 //! Estimates how long a command occupies the thread that applies the log.
 //!
 //! A cost is a fixed function of rows and bytes, not a measurement, so every replica does the same
-//! work for one budget. See `journal/staged-writes.md`.
+//! work for one budget. See `journal/decisions/serving/staged-writes.md`.
 
 use std::time::Duration;
 

@@ -13,12 +13,12 @@ pub struct CommandOutcome {
     /// version 1 do not carry it.
     pub deleted_count: Option<u32>,
     /// Only a bounded command or the preparation of a staged write can be other than complete.
-    pub progress: Progress,
+    pub progress: StagingProgress,
 }
 
 /// How far one replica has prepared a staged write. It can differ between replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Progress {
+pub enum StagingProgress {
     /// No work is left.
     Complete,
     /// The budget is used up.
@@ -36,7 +36,7 @@ impl CommandOutcome {
         Self {
             timestamp,
             deleted_count,
-            progress: Progress::Complete,
+            progress: StagingProgress::Complete,
         }
     }
 }

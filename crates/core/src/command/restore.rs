@@ -26,6 +26,15 @@ pub struct RestoredCollection<'a> {
     pub row_count: u64,
 }
 
+/// An alias that a restore sets.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestoredAlias<'a> {
+    /// The alias.
+    pub name: &'a str,
+    /// The index of its collection in the [`RestoreCommit`].
+    pub collection_index: usize,
+}
+
 /// Returns the name of the staging collection with `index` in the restore `restore_id`.
 pub fn format_staging_name(restore_id: Uuid, index: usize) -> String {
     format!("{STAGING_PREFIX}{restore_id}-{index}")

@@ -3,12 +3,17 @@
 //! The accepting node adds the write in parts, has the replicas prepare it in steps of bounded cost,
 //! and commits it. Only the commit changes rows. It has the effect that
 //! [`ChangeRows`](super::Operation::ChangeRows) would have at its timestamp, however much was prepared.
+//!
+//! The steps copy rows into slots that no read sees, and test rows against the filter. The commit
+//! tests again the rows that have changed meanwhile, and its time grows with the rows that it deletes.
+//! A replica that restarts in between does the remaining work at the commit. The parts of a node
+//! that has failed are removed when their lease ends.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{RowChanges, encode_value, serialize_bytes};
+use super::{Command, Operation, RowChanges, decode_scope, encode_with_scope, serialize_bytes};
 use crate::{Error, Result};
 
 /// A part ends with the row that takes it to this size.
@@ -24,7 +29,8 @@ pub struct StagedCommand<'a> {
     pub action: StagedAction<'a>,
 }
 
-/// The action of a [`StagedCommand`]. Only a commit uses the command's `request_id`.
+/// The action of a [`StagedCommand`]. Only a commit stores a result for the command's `request_id`.
+/// Parts and steps have the id so that the leader can recognize a repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StagedAction<'a> {
     /// Stores a part. Parts may arrive in any order.
@@ -51,6 +57,17 @@ pub enum StagedAction<'a> {
     Abort,
 }
 
+impl Command<'_> {
+    /// Returns whether the command is a [`StagedAction::AddPart`].
+    pub fn is_staged_part(&self) -> bool {
+        matches!(
+            self.operation,
+            Operation::Staged(staged) | Operation::BoundedStaged { staged, .. }
+                if matches!(staged.action, StagedAction::AddPart { .. })
+        )
+    }
+}
+
 impl<'a> RowChanges<'a> {
     /// Returns the number of upserts, deletes, updates and conditions.
     pub fn count_ids(&self) -> usize {
@@ -66,6 +83,7 @@ impl<'a> RowChanges<'a> {
     pub fn split_into_parts(&self) -> Vec<Self> {
         let mut first = Self::default();
         (first.base.delete_filter, first.delete_if) = (self.base.delete_filter, self.delete_if);
+        first.scope = self.scope;
         let (mut parts, mut part_bytes) = (vec![first], self.get_filter_bytes());
         let mut add_item = |size_bytes: usize, push_item: &dyn Fn(&mut Self)| {
             if part_bytes >= PART_BYTES {
@@ -113,18 +131,21 @@ impl<'a> RowChanges<'a> {
         self.base.conditions.extend(part.base.conditions);
         self.base.delete_filter = self.base.delete_filter.or(part.base.delete_filter);
         self.delete_if = self.delete_if.or(part.delete_if);
+        self.scope = self.scope.or(part.scope);
     }
 
     /// Returns the log representation of a part.
     pub fn encode_part(&self) -> Vec<u8> {
-        encode_value(self)
+        encode_with_scope(self, self.scope)
     }
 
     /// Parses the log representation of a part.
     pub fn decode_part(bytes: &'a [u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(|error| {
+        let (part, suffix) = postcard::take_from_bytes(bytes).map_err(|error| {
             Error::invalid_argument(format!("a part of a staged write is malformed: {error}"))
-        })
+        })?;
+        let scope = decode_scope(suffix);
+        Ok(Self { scope, ..part })
     }
 }
 
@@ -152,6 +173,7 @@ mod tests {
                     .collect(),
                 conditions: ids()
                     .map(|id| Condition {
+                        collection: None,
                         id,
                         commit_timestamp: Timestamp(7),
                     })
@@ -160,6 +182,7 @@ mod tests {
             },
             conditional_deletes: ids().collect(),
             delete_if: Some(r#"{"b":1}"#),
+            scope: Some(r#"{"c":1}"#),
         };
         let parts = Vec::from_iter(
             changes

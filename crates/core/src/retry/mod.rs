@@ -2,7 +2,7 @@
 //!
 //! The caller supplies the time, the timer, the choice of a target and the transport. Retries and
 //! hedges share one budget. A hedge goes only to a target that is not slow itself, so none is sent
-//! when every target is slow. See `journal/hedging.md`.
+//! when every target is slow. See `journal/decisions/clients/hedging.md`.
 
 mod budget;
 mod hedge_delay;

@@ -9,8 +9,11 @@ fn a_slow_target_gets_no_hedge_until_it_answers_in_time_or_its_state_expires() {
     let (start, [first, second]) = (Instant::now(), &<[Box<TargetLatency>; 2]>::default());
     let mut attempts = Attempts::default();
     attempts.push(first, pending::<()>(), start);
-    let is_hedged =
-        |target, now| (attempts.select_hedge_target(Some(target), DELAY, now, || true)).is_some();
+    let is_hedged = |target, now| {
+        attempts
+            .select_hedge_target(Some(target), DELAY, now, || true)
+            .is_some()
+    };
     let due_at = start + DELAY;
     assert!(is_hedged(second, due_at) && !is_hedged(first, due_at));
     // One long read does not keep its target slow.

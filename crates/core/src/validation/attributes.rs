@@ -2,13 +2,14 @@
 //!
 //! The text is rewritten token by token. `serde_json::Value` would round integers beyond 64 bits,
 //! and both it and `RawValue` give the key `$serde_json::private::RawValue` a meaning, so neither
-//! may be used on attributes. See `journal/attribute-text.md`.
+//! may be used on attributes. See `journal/decisions/rows/attribute-text.md`.
 
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::ops::Range;
 
 use serde::de::{Error as _, IgnoredAny};
+use smallvec::SmallVec;
 
 use super::{quote, validate_range};
 use crate::limits::{MAX_ATTRIBUTES_BYTES, MAX_ATTRIBUTES_DEPTH};
@@ -75,9 +76,9 @@ fn rewrite_object(json: &str, max_depth: usize) -> serde_json::Result<String> {
         return Err(serde_json::Error::custom("expected `{`"));
     }
     let mut output = String::with_capacity(input.len().min(MAX_ATTRIBUTES_BYTES));
-    let mut members = Vec::new();
+    let mut members = SmallVec::<[Member; 8]>::new();
     // For each open object, the index of its first member. `None` stands for an array.
-    let mut containers: Vec<Option<usize>> = Vec::new();
+    let mut containers = SmallVec::<[Option<usize>; 4]>::new();
     while !input.is_empty() {
         let (token, rest) = input.split_at(find_token_length(input.as_bytes()));
         input = rest.trim_ascii_start();
@@ -117,19 +118,23 @@ fn rewrite_object(json: &str, max_depth: usize) -> serde_json::Result<String> {
 /// `input` must start at a token of a valid JSON object.
 fn find_token_length(input: &[u8]) -> usize {
     if input[0] != b'"' {
-        let is_literal = |byte: &&u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+        let is_literal =
+            |byte: &&u8| byte.is_ascii_alphanumeric() || matches!(byte, b'+' | b'-' | b'.');
         return input.iter().take_while(is_literal).count().max(1);
     }
     let mut offset = 1;
-    while input[offset] != b'"' {
-        offset += 1 + usize::from(input[offset] == b'\\');
+    loop {
+        offset += memchr::memchr2(b'"', b'\\', &input[offset..]).expect("the string is closed");
+        if input[offset] == b'"' {
+            return offset + 1;
+        }
+        offset += 2;
     }
-    offset + 1
 }
 
 /// Returns the decoded string.
 fn write_string<'a>(token: &'a str, output: &mut String) -> serde_json::Result<Cow<'a, str>> {
-    if !token.contains('\\') {
+    if memchr::memchr(b'\\', token.as_bytes()).is_none() {
         output.push_str(token);
         return Ok(Cow::Borrowed(&token[1..token.len() - 1]));
     }
@@ -139,13 +144,16 @@ fn write_string<'a>(token: &'a str, output: &mut String) -> serde_json::Result<C
 }
 
 fn write_number(token: &str, output: &mut String) -> serde_json::Result<()> {
-    // This refuses every number beyond the range of float64, integers included.
-    let number: serde_json::Number = token.parse()?;
-    if token == "-0" || token.contains(['.', 'e', 'E']) {
-        output.push_str(&number.to_string());
-    } else {
-        output.push_str(token);
+    let is_integer = token != "-0" && token.bytes().skip(1).all(|byte| byte.is_ascii_digit());
+    if !is_integer || token.len() > f64::MAX_10_EXP as usize {
+        // This refuses every number beyond the range of float64, integers included.
+        let number: serde_json::Number = token.parse()?;
+        if !is_integer {
+            output.push_str(&number.to_string());
+            return Ok(());
+        }
     }
+    output.push_str(token);
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, Metric, RowKey, Timestamp};
 use tidegate_dataset::{Generator, Matrix};
-use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView};
+use tidegate_index::{EngineOptions, IndexEngine, IndexSet, ReadTarget, ReadView};
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 
 use crate::Arguments;
@@ -64,10 +64,7 @@ impl Database {
 
     pub fn load(arguments: &Arguments) -> Self {
         let mut database = Self::open(arguments, TempDir::new().unwrap());
-        let settings = CollectionSettings {
-            dimension: arguments.dimension,
-            metric: Metric::Cosine,
-        };
+        let settings = CollectionSettings::new(arguments.dimension, Metric::Cosine);
         for name in (0..arguments.collections).map(|number| number.to_string()) {
             let operations = [
                 Operation::CreateCollection(settings),
@@ -170,7 +167,7 @@ impl Database {
             .open_view(
                 ReadTarget::Search {
                     collection,
-                    has_filter,
+                    indexes: IndexSet::for_vector_search(has_filter),
                 },
                 Timestamp::ZERO,
             )

@@ -31,7 +31,7 @@ pub fn run_search(
         is_exact,
         ..SearchQuery::default()
     };
-    black_box(view.is_expensive(&query));
+    black_box(view.is_bulk(&query));
     view.search(&query)
         .unwrap()
         .map(|hit| black_box(hit).score)

@@ -7,13 +7,14 @@ use rand::prelude::*;
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
 use tidegate_core::Metric;
-use tidegate_dataset::{Generator, Matrix, Neighbor, read_npy};
+use tidegate_dataset::{Generator, Matrix, Neighbor, TextLikeGenerator, read_npy};
 use tidegate_kernels::ExactQuery;
 
 use crate::Arguments;
 
 const ROWS_PER_CLUSTER: usize = 25;
 const CLUSTER_SPREAD: f32 = 0.3;
+const TOPIC_COUNT: usize = 100;
 const GENERATED_QUERY_COUNT: usize = 20_000;
 
 /// Each attribute is a permutation of the row numbers.
@@ -23,6 +24,8 @@ pub enum Attribute {
     Random,
     /// The rank of the vector's first value, so that a range selects a slice of the space.
     Correlated,
+    /// The rank of the nearest of some rows, so that a range selects topics, mostly not the query's.
+    Topic,
 }
 
 /// A range of one attribute.
@@ -38,7 +41,7 @@ impl RangeFilter {
 pub struct Data {
     pub rows: Matrix,
     pub queries: Matrix,
-    attributes: [Vec<u32>; 2],
+    attributes: [Vec<u32>; 3],
 }
 
 impl Data {
@@ -48,12 +51,19 @@ impl Data {
         let counts = [arguments.rows, GENERATED_QUERY_COUNT];
         let draw_gaussian = |rng: &mut StdRng, row_count: usize| Matrix {
             dimension,
-            values: (rng.sample_iter(StandardNormal).take(row_count * dimension)).collect(),
+            values: rng
+                .sample_iter(StandardNormal)
+                .take(row_count * dimension)
+                .collect(),
         };
         let [mut rows, queries] = match arguments.data.as_str() {
             "gaussian" => counts.map(|count| draw_gaussian(rng, count)),
             "synthetic" => {
                 let generator = Generator::new(dimension, arguments.seed);
+                [0, 1].map(|index| generator.generate_rows((index as u64) << 40, counts[index]))
+            }
+            "text-like" => {
+                let generator = TextLikeGenerator::new(dimension, arguments.seed);
                 [0, 1].map(|index| generator.generate_rows((index as u64) << 40, counts[index]))
             }
             "clustered" => {
@@ -74,27 +84,27 @@ impl Data {
         };
         rows.values.truncate(arguments.rows * rows.dimension);
 
-        let mut numbers: Vec<u32> = (0..rows.get_row_count() as u32).collect();
-        let first_values: Vec<f32> = rows
-            .values
-            .iter()
-            .step_by(rows.dimension)
-            .copied()
-            .collect();
-        numbers.sort_by(|&a, &b| first_values[a as usize].total_cmp(&first_values[b as usize]));
-        let mut ranks = vec![0; numbers.len()];
-        (numbers.iter().zip(0..)).for_each(|(&row, rank)| ranks[row as usize] = rank);
+        let mut numbers = Vec::from_iter(0..rows.get_row_count() as u32);
         numbers.shuffle(rng);
+        let find_topic = |vector: &[f32]| {
+            let query = ExactQuery::new(Metric::L2, vector);
+            let get_key = |&topic: &usize| query.compute_distance(rows.get_row(topic)).to_bits();
+            (0..TOPIC_COUNT).min_by_key(get_key).unwrap() as f32
+        };
         Self {
+            attributes: [
+                numbers,
+                rank_rows(&rows, |vector| vector[0]),
+                rank_rows(&rows, find_topic),
+            ],
             rows,
             queries,
-            attributes: [numbers, ranks],
         }
     }
 
     pub fn format_attributes(&self, row: usize) -> String {
-        let [random, correlated] = self.attributes.each_ref().map(|values| values[row]);
-        format!(r#"{{"Correlated":{correlated},"Random":{random}}}"#)
+        let [random, correlated, topic] = self.attributes.each_ref().map(|values| values[row]);
+        format!(r#"{{"Correlated":{correlated},"Random":{random},"Topic":{topic}}}"#)
     }
 
     /// Returns a range of `attribute` that matches the share `selectivity` of the rows.
@@ -111,21 +121,22 @@ impl Data {
         metric: Metric,
         vector: &[f32],
         k: usize,
-        filters: &[Option<RangeFilter>],
+        filters: &[RangeFilter],
     ) -> Vec<Vec<Neighbor>> {
         let query = ExactQuery::new(metric, vector);
-        let distances: Vec<f32> = (self.rows.values.par_chunks(self.rows.dimension))
+        let distances: Vec<f32> = self
+            .rows
+            .values
+            .par_chunks(self.rows.dimension)
             .map(|row| query.compute_distance(row))
             .collect();
-        let select_nearest = |filter: &Option<RangeFilter>| {
+        let select_nearest = |RangeFilter(attribute, range): &RangeFilter| {
             let mut nearest: Vec<Neighbor> = Vec::new();
             for (row, &distance) in distances.iter().enumerate() {
                 if nearest
                     .get(k - 1)
                     .is_none_or(|last| distance < last.distance)
-                    && filter.as_ref().is_none_or(|RangeFilter(attribute, range)| {
-                        range.contains(&self.attributes[*attribute as usize][row])
-                    })
+                    && range.contains(&self.attributes[*attribute as usize][row])
                 {
                     let rank = nearest.partition_point(|other| other.distance <= distance);
                     let row = row as u64;
@@ -137,4 +148,21 @@ impl Data {
         };
         filters.iter().map(select_nearest).collect()
     }
+}
+
+/// Returns the rank of each of `rows` by its result of `compute_key`.
+fn rank_rows(rows: &Matrix, compute_key: impl Fn(&[f32]) -> f32 + Send + Sync) -> Vec<u32> {
+    let keys: Vec<f32> = rows
+        .values
+        .par_chunks(rows.dimension)
+        .map(compute_key)
+        .collect();
+    let mut numbers = Vec::from_iter(0..keys.len());
+    numbers.sort_by(|&a, &b| keys[a].total_cmp(&keys[b]));
+    let mut ranks = vec![0; keys.len()];
+    numbers
+        .iter()
+        .zip(0..)
+        .for_each(|(&row, rank)| ranks[row] = rank);
+    ranks
 }

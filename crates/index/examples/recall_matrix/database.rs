@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidegate_core::command::{Operation, Upsert, Write};
-use tidegate_core::{CollectionSettings, Command, IndexKind, Metric, Timestamp};
-use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, SearchQuery};
+use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
+use tidegate_index::{EngineOptions, IndexEngine, IndexSet, ReadTarget, SearchQuery};
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 
 use crate::data::Data;
@@ -42,18 +42,18 @@ impl Database {
         self.engine.shutdown();
     }
 
-    pub fn load_rows(&mut self, data: &Data, metric: Metric, kind: IndexKind) {
+    pub fn load_rows(&mut self, data: &Data, metric: Metric) {
         let dimension = data.rows.dimension;
-        self.apply_operation(Operation::CreateCollection(CollectionSettings {
-            dimension,
-            metric,
-        }));
-        self.apply_operation(Operation::SetIndexKind(Some(kind)));
+        self.apply_operation(Operation::CreateCollection(CollectionSettings::new(
+            dimension, metric,
+        )));
         for rows in Vec::from_iter(0..data.rows.get_row_count()).chunks(1_000) {
-            let texts: Vec<_> = (rows.iter())
+            let texts: Vec<_> = rows
+                .iter()
                 .map(|&row| (row, row.to_string(), data.format_attributes(row)))
                 .collect();
-            let upserts = (texts.iter())
+            let upserts = texts
+                .iter()
                 .map(|(row, id, attributes)| Upsert::new(id, data.rows.get_row(*row), attributes));
             self.apply_operation(Operation::Write(Write {
                 upserts: upserts.collect(),
@@ -69,8 +69,9 @@ impl Database {
             operation,
         };
         let millis = self.store.get_applied_timestamp().to_unix_millis() + 1;
-        let results =
-            (self.writer).apply_batch(Timestamp::from_unix_millis(millis), &[command.encode()]);
+        let results = self
+            .writer
+            .apply_batch(Timestamp::from_unix_millis(millis), &[command.encode()]);
         assert!(results.iter().all(Result::is_ok), "{results:?}");
     }
 
@@ -78,10 +79,13 @@ impl Database {
     pub fn search_rows(&self, query: &SearchQuery<'_>) -> Vec<usize> {
         let target = ReadTarget::Search {
             collection: COLLECTION,
-            has_filter: true,
+            indexes: IndexSet::for_vector_search(true),
         };
         loop {
-            if let Ok(view) = (self.engine).open_view(target, self.store.get_applied_timestamp()) {
+            if let Ok(view) = self
+                .engine
+                .open_view(target, self.store.get_applied_timestamp())
+            {
                 let hits = view.search(query).unwrap();
                 return hits.map(|hit| hit.id.parse().unwrap()).collect();
             }

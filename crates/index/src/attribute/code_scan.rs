@@ -10,6 +10,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use tidegate_kernels::{AtomicLine, Candidates, prefetch};
+use tidegate_store::Slot;
 
 use super::codes::SCAN_ALIGNMENT;
 use super::conjunction::ConjunctionFilter;
@@ -34,7 +35,7 @@ struct Chunk<'a> {
     /// The positions in `lines` that belong to the list.
     positions: Range<usize>,
     /// The slots of `positions`.
-    slots: &'a [u32],
+    slots: &'a [Slot],
 }
 
 #[derive(Default)]
@@ -61,7 +62,10 @@ pub(super) fn scan_codes(
         scratch.batch.slots.clear();
         scratch.best_estimates.clear();
         let chunks = split_lists(lists, &mut scratch.batch.slots);
-        (chunks.iter().take(PREFETCH_CHUNK_COUNT)).for_each(|chunk| prefetch(chunk.lines));
+        chunks
+            .iter()
+            .take(PREFETCH_CHUNK_COUNT)
+            .for_each(|chunk| prefetch(chunk.lines));
         filter.submit(&mut scratch.batch.slots, reranker);
         let mut scan = CodeScan {
             query,
@@ -76,7 +80,7 @@ pub(super) fn scan_codes(
 }
 
 /// Divides the lists that have codes into chunks, and adds the slots of the others to `uncoded_slots`.
-fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<u32>) -> Vec<Chunk<'a>> {
+fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<Slot>) -> Vec<Chunk<'a>> {
     let mut chunks = Vec::new();
     for list in lists {
         let mut slots = list.get_slots();
@@ -100,7 +104,7 @@ fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<u32>) -> Vec<
 }
 
 #[inline]
-fn get_slot<'a>(chunks: &[Chunk<'a>], item: u32) -> &'a u32 {
+fn get_slot<'a>(chunks: &[Chunk<'a>], item: u32) -> &'a Slot {
     let chunk = &chunks[item as usize / CHUNK_LENGTH];
     &chunk.slots[item as usize % CHUNK_LENGTH - chunk.positions.start]
 }
@@ -127,7 +131,8 @@ impl CodeScan<'_, '_> {
                 .get(index + PREFETCH_CHUNK_COUNT)
                 .map_or(&[][..], |chunk| chunk.lines);
             let first_item = (index * CHUNK_LENGTH) as u32;
-            (self.query).scan((chunk.lines, upcoming), first_item, pending);
+            self.query
+                .scan((chunk.lines, upcoming), first_item, pending);
             if chunk.positions.len() < CHUNK_LENGTH {
                 pending.retain_from(start, |item| {
                     chunk.positions.contains(&(item as usize % CHUNK_LENGTH))
@@ -160,7 +165,7 @@ impl CodeScan<'_, '_> {
             batch,
             best_estimates,
         } = &mut *self.scratch;
-        let get_slots = |items: &[u32], slots: &mut Vec<u32>| {
+        let get_slots = |items: &[u32], slots: &mut Vec<Slot>| {
             let iter_slots = || items.iter().map(|&item| get_slot(self.chunks, item));
             iter_slots().for_each(|slot| prefetch(std::slice::from_ref(slot)));
             slots.extend(iter_slots());
@@ -182,7 +187,9 @@ impl CodeScan<'_, '_> {
         }
 
         let limit = self.query.compute_limit(bound);
-        let limit = (best_estimates.last()).map_or(limit, |estimate| estimate.max(limit));
+        let limit = best_estimates
+            .last()
+            .map_or(limit, |estimate| estimate.max(limit));
         pending.lower_limit(limit);
     }
 }

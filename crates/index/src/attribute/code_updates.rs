@@ -50,19 +50,21 @@ impl AttributeSnapshot {
 impl AttributeIndex {
     /// Counts a search that can use the codes of `field`, and returns whether that requested them.
     pub(super) fn record_code_use(&self, field: FieldId, snapshot: &AttributeSnapshot) -> bool {
-        (self.code_demand.lock()).record_search(field, |field| snapshot.compute_code_share(field))
+        self.code_demand
+            .lock()
+            .record_search(field, |field| snapshot.compute_code_share(field))
     }
 
     pub(super) fn is_code_update_due(&self) -> bool {
         let (demand, snapshot) = (self.code_demand.lock(), self.get_snapshot());
         snapshot.find_missing_codes(demand.iter_fields()).is_some()
-            || demand.is_review_due(Instant::now())
+            || demand.is_update_due(Instant::now())
     }
 
     /// Encodes one field of one run, and returns whether any lacked its codes. Only the thread that
     /// compacts may call it.
     pub fn update_codes(&self, pin_table: impl Fn() -> Option<PinnedTable>) -> bool {
-        self.review_codes(&pin_table);
+        self.update_code_demand(&pin_table);
         let snapshot = self.get_snapshot();
         let missing_codes = snapshot.find_missing_codes(self.code_demand.lock().iter_fields());
         let table = missing_codes.and_then(|_| pin_table());
@@ -70,8 +72,10 @@ impl AttributeIndex {
         let (Some((index, field)), Some(table)) = (missing_codes, table) else {
             return false;
         };
-        let quantizer =
-            (snapshot.quantizer.clone()).unwrap_or_else(|| Arc::new(Quantizer::new(table)));
+        let quantizer = snapshot
+            .quantizer
+            .clone()
+            .unwrap_or_else(|| Arc::new(Quantizer::new(table)));
         let source = CodeSource {
             quantizer: &quantizer,
             table,
@@ -85,26 +89,30 @@ impl AttributeIndex {
     }
 
     /// Drops the codes of unused fields, and all codes if the rows have left their centroid.
-    fn review_codes(&self, pin_table: impl FnOnce() -> Option<PinnedTable>) {
+    fn update_code_demand(&self, pin_table: impl FnOnce() -> Option<PinnedTable>) {
         let (snapshot, now) = (self.get_snapshot(), Instant::now());
         let mut demand = self.code_demand.lock();
-        if !demand.is_review_due(now) {
+        if !demand.is_update_due(now) {
             return;
         }
-        demand.review(now, |field| snapshot.compute_code_share(field));
+        demand.update_demand(now, |field| snapshot.compute_code_share(field));
         let mut fields: Vec<_> = demand.iter_fields().collect();
         drop(demand);
         let Some(quantizer) = &snapshot.quantizer else {
             return;
         };
         if pin_table().is_some_and(|table| {
-            (table.get_view()).is_some_and(|table| quantizer.is_outdated(table))
+            table
+                .get_view()
+                .is_some_and(|table| quantizer.is_outdated(table))
         }) {
             fields.clear();
         }
         self.publish_change(|snapshot| {
             for run in &mut snapshot.runs {
-                (Arc::make_mut(run).codes).retain(|codes| fields.contains(&codes.field));
+                Arc::make_mut(run)
+                    .codes
+                    .retain(|codes| fields.contains(&codes.field));
             }
             snapshot.quantizer.take_if(|_| fields.is_empty());
         });

@@ -13,7 +13,6 @@ use super::quantizer::{EncodingScratch, Quantizer};
 use super::run::Run;
 use super::term::{self, FieldId};
 use crate::slot_set::SlotSet;
-use crate::vector_index::prefetch_ahead;
 
 /// A scan starts at a multiple of this many entries.
 pub(super) const SCAN_ALIGNMENT: usize = 2 * LANE_COUNT;
@@ -76,9 +75,8 @@ impl CodedRun {
         let postings = self.find_postings(field);
         let slots = &self.run.get_all_slots()[postings.clone()];
         let mut writer = CodeWriter::new(field, slots.len(), source);
-        let dimension = source.table.get_collection().settings.dimension;
-        for slot in prefetch_ahead(&source.table, dimension, slots) {
-            writer.encode_entry(slot);
+        for vector in source.table.read_vectors(slots) {
+            writer.encode_entry(vector.as_deref());
         }
         let mut coded_run = self.clone();
         coded_run.codes.push(writer.finish(postings.start));
@@ -88,7 +86,8 @@ impl CodedRun {
     /// Merges runs as [`Run::merge`] does. The result has the codes of every field that any input has
     /// codes for. They are copied where they exist, because vectors can be on disk.
     pub fn merge(inputs: &[(&Self, SlotSet)], source: Option<CodeSource<'_>>) -> Self {
-        let mut fields: Vec<FieldId> = (inputs.iter())
+        let mut fields: Vec<FieldId> = inputs
+            .iter()
             .flat_map(|(input, _)| input.codes.iter().map(|codes| codes.field))
             .collect();
         fields.sort_unstable();
@@ -117,7 +116,7 @@ impl CodedRun {
                 match codes {
                     _ if removed_slots.contains(slot) => {}
                     Some(codes) => writer.copy_entry(codes, posting),
-                    None => writer.encode_entry(slot),
+                    None => writer.encode_entry(writer.source.table.read_vector(slot).as_deref()),
                 }
             }
         }));
@@ -158,16 +157,20 @@ impl<'a> CodeWriter<'a> {
         }
     }
 
-    fn encode_entry(&mut self, slot: u32) {
-        if let Some(vector) = self.source.table.get_vector(slot) {
-            (self.source.quantizer).encode(vector, &mut self.scratch, &mut self.words);
+    fn encode_entry(&mut self, vector: Option<&[f32]>) {
+        if let Some(vector) = vector {
+            self.source
+                .quantizer
+                .encode(vector, &mut self.scratch, &mut self.words);
         }
         self.push_entry();
     }
 
     #[inline]
     fn copy_entry(&mut self, codes: &FieldCodes, posting: usize) {
-        (codes.layout).read(&codes.lines, posting - codes.first_posting, &mut self.words);
+        codes
+            .layout
+            .read(&codes.lines, posting - codes.first_posting, &mut self.words);
         self.push_entry();
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 
 use tidegate_kernels::AlignedBuffer;
+use tidegate_store::Slot;
 
 use super::codes::CodedRun;
 use super::field_query::FieldQuery;
@@ -48,7 +49,9 @@ impl Column {
             runs.iter()
                 .flat_map(|run| Postings::from_rows(&run.run).get_slots())
         };
-        let slot_count = iter_row_slots().max().map_or(0, |&slot| slot as usize + 1);
+        let slot_count = iter_row_slots()
+            .max()
+            .map_or(0, |&slot| slot.to_index() + 1);
         let spare_slot_count = MIN_SPARE_SLOT_COUNT.max(slot_count / INSERTED_ROW_RATIO);
         let mut column = Self {
             field,
@@ -61,7 +64,7 @@ impl Column {
         column.remaining_row_count = AtomicUsize::new(spare_slot_count);
         let row_fraction = 1.0 / iter_row_slots().count() as f64;
         for &slot in iter_row_slots() {
-            let bucket = column.buckets[slot as usize].load(Ordering::Relaxed);
+            let bucket = column.buckets[slot.to_index()].load(Ordering::Relaxed);
             column.row_fractions[usize::from(bucket)] += row_fraction;
         }
         column
@@ -82,18 +85,25 @@ impl Column {
         );
         while start < end {
             let index = self.find_bucket_index(run.get_term(start));
-            let next_start = (self.boundaries.get(index)).map_or(end, |term| run.find_term(term));
+            let next_start = self
+                .boundaries
+                .get(index)
+                .map_or(end, |term| run.find_term(term));
             let slots = &run.get_all_slots()[run.get_postings(start..next_start)];
             self.set_bucket(slots, (FIRST_VALUE_BUCKET + index) as u8);
             start = next_start;
         }
         let count = self.remaining_row_count.load(Ordering::Relaxed);
-        (self.remaining_row_count).store(count.saturating_sub(row_slots.len()), Ordering::Relaxed);
+        self.remaining_row_count
+            .store(count.saturating_sub(row_slots.len()), Ordering::Relaxed);
     }
 
-    fn set_bucket(&self, slots: &[u32], bucket: u8) {
+    fn set_bucket(&self, slots: &[Slot], bucket: u8) {
         let buckets = &self.buckets[..];
-        for byte in slots.iter().filter_map(|&slot| buckets.get(slot as usize)) {
+        for byte in slots
+            .iter()
+            .filter_map(|&slot| buckets.get(slot.to_index()))
+        {
             byte.store(bucket, Ordering::Relaxed);
         }
     }
@@ -133,7 +143,8 @@ impl Column {
     }
 
     fn find_bucket_index(&self, term: &[u8]) -> usize {
-        (self.boundaries).partition_point(|boundary| &boundary[..] <= term)
+        self.boundaries
+            .partition_point(|boundary| &boundary[..] <= term)
     }
 }
 
@@ -148,8 +159,8 @@ pub(super) struct ColumnTest<'a> {
 impl ColumnTest<'_> {
     /// Returns `false` only if the row in `slot` fails the condition.
     #[inline]
-    pub fn can_pass(&self, slot: u32) -> bool {
-        let byte = self.buckets.get(slot as usize);
+    pub fn can_pass(&self, slot: Slot) -> bool {
+        let byte = self.buckets.get(slot.to_index());
         self.is_allowed
             [usize::from(byte.map_or(UNKNOWN_BUCKET, |byte| byte.load(Ordering::Relaxed)))]
     }
@@ -163,7 +174,8 @@ fn choose_boundaries(field: FieldId, runs: &[Arc<CodedRun>]) -> Vec<Term> {
     let step = posting_count
         .div_ceil(SAMPLES_PER_BUCKET * VALUE_BUCKET_COUNT)
         .max(1);
-    let mut samples: Vec<&[u8]> = (runs.iter())
+    let mut samples: Vec<&[u8]> = runs
+        .iter()
         .flat_map(|run| {
             let postings = run.find_postings(field).skip(step / 2).step_by(step);
             postings.map(|posting| run.run.find_term_of_posting(posting))

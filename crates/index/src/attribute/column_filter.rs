@@ -1,5 +1,7 @@
 //! Evaluates a selection on [columns](super::column).
 
+use tidegate_store::Slot;
+
 use super::Selection;
 use super::column::ColumnTest;
 use crate::slot_filter::SlotFilter;
@@ -34,7 +36,11 @@ impl<'a> ColumnFilter<'a> {
     /// Estimates the share of rows that pass, assuming independent conditions.
     pub fn estimate_fraction(&self) -> f32 {
         let estimate = |clause: &Vec<ColumnTest<'_>>| {
-            (clause.iter().map(|test| test.pass_fraction).sum::<f32>()).min(1.0)
+            clause
+                .iter()
+                .map(|test| test.pass_fraction)
+                .sum::<f32>()
+                .min(1.0)
         };
         self.clauses.iter().map(estimate).product()
     }
@@ -47,7 +53,7 @@ impl<'a> ColumnFilter<'a> {
 /// Returns tests of which every row of `selection` passes one, if the columns allow that.
 fn build_clause<'a>(selection: &Selection<'a>) -> Option<Vec<ColumnTest<'a>>> {
     match selection {
-        Selection::All | Selection::Exclusion(_) => None,
+        Selection::All | Selection::Exclusion(_) | Selection::Slots(_) => None,
         Selection::Field(lookup) => Some(vec![lookup.create_column_test()?]),
         Selection::Intersection(operands) => operands.iter().find_map(build_clause),
         Selection::Union(operands) => {
@@ -58,7 +64,7 @@ fn build_clause<'a>(selection: &Selection<'a>) -> Option<Vec<ColumnTest<'a>>> {
 }
 
 impl SlotFilter for ColumnFilter<'_> {
-    fn test_slots(&self, slots: &[u32], results: &mut [bool]) {
+    fn test_slots(&self, slots: &[Slot], results: &mut [bool]) {
         for clause in &self.clauses {
             let rows = slots.iter().zip(&mut *results);
             match &clause[..] {

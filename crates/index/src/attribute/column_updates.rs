@@ -30,7 +30,7 @@ impl AttributeIndex {
     }
 
     pub(super) fn is_column_update_due(&self) -> bool {
-        self.find_due_column().is_some() || self.column_demand.lock().is_review_due(Instant::now())
+        self.find_due_column().is_some() || self.column_demand.lock().is_update_due(Instant::now())
     }
 
     /// Returns a field whose column is missing or due for a rebuild.
@@ -44,7 +44,7 @@ impl AttributeIndex {
 
     /// Builds one column, and returns whether any was due. Only the thread that compacts may call it.
     pub fn update_columns(&self) -> bool {
-        self.review_columns();
+        self.update_column_demand();
         let Some(field) = self.find_due_column() else {
             return false;
         };
@@ -52,7 +52,9 @@ impl AttributeIndex {
         let column = Column::build(field, &runs);
         self.publish_change(|snapshot| {
             // Meanwhile, runs can only have been appended.
-            (snapshot.runs[runs.len()..].iter()).for_each(|run| column.insert(&run.run));
+            snapshot.runs[runs.len()..]
+                .iter()
+                .for_each(|run| column.insert(&run.run));
             snapshot.columns.retain(|other| other.field != field);
             snapshot.columns.push(Arc::new(column));
         });
@@ -60,16 +62,18 @@ impl AttributeIndex {
     }
 
     /// Drops the columns of unused fields.
-    fn review_columns(&self) {
+    fn update_column_demand(&self) {
         let (mut demand, now) = (self.column_demand.lock(), Instant::now());
-        if !demand.is_review_due(now) {
+        if !demand.is_update_due(now) {
             return;
         }
-        demand.review(now, get_budget_share);
+        demand.update_demand(now, get_budget_share);
         let fields: Vec<_> = demand.iter_fields().collect();
         drop(demand);
         self.publish_change(|snapshot| {
-            (snapshot.columns).retain(|column| fields.contains(&column.field));
+            snapshot
+                .columns
+                .retain(|column| fields.contains(&column.field));
         });
     }
 }

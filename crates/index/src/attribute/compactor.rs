@@ -1,4 +1,4 @@
-//! The thread that compacts the attribute indexes.
+//! The thread that compacts the attribute indexes and the text indexes.
 
 use super::PinnedTable;
 use crate::engine_state::EngineState;
@@ -17,6 +17,7 @@ pub(crate) fn run_compactor(engine: &EngineState) {
             let Some(indexes) = pipeline.feed.collections.load().get(&id).cloned() else {
                 continue;
             };
+            indexes.attributes.structure.review_fields();
             let index = &indexes.attributes.structure.index;
             let pin_table = || {
                 Some(PinnedTable {
@@ -25,7 +26,13 @@ pub(crate) fn run_compactor(engine: &EngineState) {
                 })
             };
             // Each takes a step, so that none starves the others.
-            if index.update_columns() | index.update_codes(pin_table) | index.compact(pin_table) {
+            let text = indexes.text.as_ref();
+            let is_text_compacted = text.is_some_and(|text| text.structure.index.compact());
+            if is_text_compacted
+                | index.update_columns()
+                | index.update_codes(pin_table)
+                | index.compact(pin_table)
+            {
                 context.due_compactions.lock().insert(id);
             }
         }

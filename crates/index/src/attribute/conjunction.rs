@@ -4,6 +4,8 @@
 //! reranker, which scores a row before it can reject it, or turned into a bitmap. The bitmap is built once the rows that it would have rejected have cost as much,
 //! so the total is at most about twice that of the better choice.
 
+use tidegate_store::Slot;
+
 use super::{ColumnFilter, Selection};
 use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
@@ -83,7 +85,7 @@ impl<'a> ConjunctionFilter<'a> {
     }
 
     /// Drops the `slots` that a column or a bitmap excludes, for a caller that is about to score the rest.
-    pub fn retain(&mut self, slots: &mut Vec<u32>) {
+    pub fn retain(&mut self, slots: &mut Vec<Slot>) {
         self.columns.retain_slots(slots);
         self.expect_rows(slots.len());
         if let Some(allowed_slots) = &self.allowed_slots {
@@ -93,14 +95,14 @@ impl<'a> ConjunctionFilter<'a> {
     }
 
     /// Scores the `slots` that no column or bitmap excludes.
-    pub fn submit(&mut self, slots: &mut Vec<u32>, reranker: &mut dyn Reranker) {
+    pub fn submit(&mut self, slots: &mut Vec<Slot>, reranker: &mut dyn Reranker) {
         self.retain(slots);
         reranker.rerank(slots);
     }
 }
 
 impl SlotFilter for ConjunctionFilter<'_> {
-    fn test_slots(&self, slots: &[u32], results: &mut [bool]) {
+    fn test_slots(&self, slots: &[Slot], results: &mut [bool]) {
         self.columns.test_slots(slots, results);
         if let Some(allowed_slots) = &self.allowed_slots {
             allowed_slots.test_slots(slots, results);

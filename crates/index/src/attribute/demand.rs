@@ -10,8 +10,8 @@ use super::term::FieldId;
 /// A field gets the structure once this many searches between two reviews would have used it.
 const MIN_SEARCH_COUNT: usize = 8;
 /// It loses it after this many reviews without a search.
-const MAX_IDLE_REVIEW_COUNT: usize = 10;
-const REVIEW_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_IDLE_UPDATE_COUNT: usize = 10;
+const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
 /// Sparse fields can take a tiny share of the memory budget, but each one slows compaction a little.
 const MAX_FIELD_COUNT: usize = 16;
 
@@ -20,12 +20,12 @@ pub(super) struct FieldDemand {
     /// The searches of each field since the last review.
     search_counts: FxHashMap<FieldId, usize>,
     fields: Vec<DemandedField>,
-    last_review: Option<Instant>,
+    last_update: Option<Instant>,
 }
 
 struct DemandedField {
     id: FieldId,
-    idle_review_count: usize,
+    idle_update_count: usize,
 }
 
 impl FieldDemand {
@@ -41,40 +41,45 @@ impl FieldDemand {
         field: FieldId,
         get_budget_share: impl Fn(FieldId) -> f32,
     ) -> bool {
-        self.last_review.get_or_insert_with(Instant::now);
+        self.last_update.get_or_insert_with(Instant::now);
         let search_count = self.search_counts.entry(field).or_default();
         *search_count += 1;
         let is_added = search_count.is_multiple_of(MIN_SEARCH_COUNT)
             && self.fields.len() < MAX_FIELD_COUNT
             && self.iter_fields().all(|other| other != field)
-            && (self.iter_fields().chain([field]).map(get_budget_share)).sum::<f32>() <= 1.0;
+            && self
+                .iter_fields()
+                .chain([field])
+                .map(get_budget_share)
+                .sum::<f32>()
+                <= 1.0;
         if is_added {
             self.fields.push(DemandedField {
                 id: field,
-                idle_review_count: 0,
+                idle_update_count: 0,
             });
         }
         is_added
     }
 
-    pub fn is_review_due(&self, now: Instant) -> bool {
-        self.last_review
-            .is_some_and(|time| now - time >= REVIEW_INTERVAL)
+    pub fn is_update_due(&self, now: Instant) -> bool {
+        self.last_update
+            .is_some_and(|time| now - time >= UPDATE_INTERVAL)
     }
 
     /// Drops the fields that have long been unused, and the newest ones while over twice the budget.
-    pub fn review(&mut self, now: Instant, get_budget_share: impl Fn(FieldId) -> f32) {
+    pub fn update_demand(&mut self, now: Instant, get_budget_share: impl Fn(FieldId) -> f32) {
         let mut total_share = 0.0;
         self.fields.retain_mut(|field| {
-            field.idle_review_count = match self.search_counts.get(&field.id) {
+            field.idle_update_count = match self.search_counts.get(&field.id) {
                 Some(_) => 0,
-                None => field.idle_review_count + 1,
+                None => field.idle_update_count + 1,
             };
             total_share += get_budget_share(field.id);
-            field.idle_review_count < MAX_IDLE_REVIEW_COUNT && total_share <= 2.0
+            field.idle_update_count < MAX_IDLE_UPDATE_COUNT && total_share <= 2.0
         });
         self.search_counts.clear();
-        self.last_review = (!self.fields.is_empty()).then_some(now);
+        self.last_update = (!self.fields.is_empty()).then_some(now);
     }
 }
 
@@ -90,10 +95,10 @@ mod tests {
             let count = (1..100).find(|_| demand.record_search(field, get_budget_share));
             assert_eq!(count, expected);
         }
-        assert!(demand.is_review_due(Instant::now() + REVIEW_INTERVAL));
-        for _ in 0..=MAX_IDLE_REVIEW_COUNT {
+        assert!(demand.is_update_due(Instant::now() + UPDATE_INTERVAL));
+        for _ in 0..=MAX_IDLE_UPDATE_COUNT {
             demand.record_search([0, 1], get_budget_share);
-            demand.review(Instant::now(), get_budget_share);
+            demand.update_demand(Instant::now(), get_budget_share);
         }
         assert_eq!(demand.iter_fields().collect::<Vec<_>>(), [[0, 1]]);
     }

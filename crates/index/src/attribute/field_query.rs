@@ -1,7 +1,9 @@
 //! Translates one condition into ranges of [terms](super::term).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
+use tidegate_filter::elision::hash_string;
 use tidegate_filter::{Comparison, Condition, Operand, Scalar, TypedValue};
 
 use super::term::{self, FieldId, Tag, Term};
@@ -66,7 +68,11 @@ impl FieldTerms<'_> {
     pub fn find_matching_terms(self, condition: &Condition, is_certain: bool) -> Vec<Range<Term>> {
         let mut ranges = Vec::new();
         match condition {
-            Condition::Exists => return vec![term::get_terms_with_prefix(&self.field)],
+            // A term does not tell which words its string has.
+            Condition::Match(_) if is_certain => {}
+            Condition::Exists | Condition::Match(_) => {
+                return vec![term::get_terms_with_prefix(&self.field)];
+            }
             Condition::In(keys) => {
                 let find_terms = |key| self.find_equal_terms(key, is_certain);
                 ranges.extend(keys.iter().filter_map(find_terms));
@@ -89,10 +95,37 @@ impl FieldTerms<'_> {
                 }
             }
         }
+        if !is_certain && self.summary.has_tag(Tag::LongString) {
+            ranges.extend(self.find_long_string_terms(condition));
+        }
         if !is_certain && self.summary.has_tag(Tag::LongArray) {
             ranges.push(term::get_terms_of_type(self.field, Tag::LongArray));
         }
         ranges
+    }
+
+    /// Returns the ascending terms of the long strings for which `condition` may hold.
+    fn find_long_string_terms(self, condition: &Condition) -> Vec<Range<Term>> {
+        let find_hash = |key: &Scalar<'_>| match key {
+            Scalar::String(string) => Some(hash_string(string)),
+            _ => None,
+        };
+        let hashes: BTreeSet<u32> = match condition {
+            Condition::In(keys) => keys.iter().filter_map(find_hash).collect(),
+            Condition::EqualsArray(operands) => operands
+                .iter()
+                .take(1)
+                .filter_map(|operand| find_hash(&operand.scalar))
+                .collect(),
+            Condition::Compare(_, bound) if !matches!(bound.scalar, Scalar::String(_)) => {
+                return Vec::new();
+            }
+            _ => return vec![term::get_terms_of_type(self.field, Tag::LongString)],
+        };
+        let terms = hashes
+            .into_iter()
+            .map(|hash| term::encode_long_string(self.field, hash));
+        terms.map(term::get_single_term).collect()
     }
 
     fn find_equal_terms(self, key: &Scalar<'_>, is_certain: bool) -> Option<Range<Term>> {
@@ -100,7 +133,9 @@ impl FieldTerms<'_> {
             && let Some(typed) = TypedValue::parse_string(string)
         {
             // The key is one spelling, and the term covers all of them.
-            return (self.find_equal_terms(&Scalar::Typed(typed), false)).filter(|_| !is_certain);
+            return self
+                .find_equal_terms(&Scalar::Typed(typed), false)
+                .filter(|_| !is_certain);
         }
         // The float that a large integer rounds to is a key too, and has its term.
         let has_term = !matches!(key, Scalar::Typed(TypedValue::LargeInteger(_)))
@@ -120,7 +155,8 @@ impl FieldTerms<'_> {
         let key = keys.find(|key| term::get_tag(key) == tag);
         let boundary = match (key, &bound.scalar) {
             (None, Scalar::String(text)) => {
-                (self.summary).find_unordered_terms(self.field, tag, text.as_bytes())
+                self.summary
+                    .find_unordered_terms(self.field, tag, text.as_bytes())
             }
             (Some(key), _) | (None, key) => term::get_unordered_terms(self.field, key),
         };

@@ -1,4 +1,5 @@
 use tidegate_core::Timestamp;
+use tidegate_store::Slot;
 
 use super::AttributeIndex;
 
@@ -11,10 +12,10 @@ fn merges_stay_within_their_limit_and_emptied_runs_do_not_accumulate() {
         ..AttributeIndex::default()
     };
     for slot in 0..40 * LIVE_ROW_COUNT {
-        let batch = index.build_batch([(slot, r#"{"a":1}"#)].into_iter());
+        let batch = index.build_batch([(Slot(slot), r#"{"a":1}"#)].into_iter());
         index.insert(batch, (Timestamp::ZERO, slot));
         let removed_slots = slot.checked_sub(LIVE_ROW_COUNT).into_iter();
-        index.remove(removed_slots.map(|slot| (slot, (Timestamp::ZERO, slot))));
+        index.remove(removed_slots.map(|slot| (Slot(slot), (Timestamp::ZERO, slot))));
         while index.compact(|| None) {}
         let states = index.run_states.lock();
         assert!(

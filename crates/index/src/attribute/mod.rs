@@ -18,6 +18,8 @@ mod conjunction;
 mod demand;
 mod dictionary;
 mod field_query;
+mod field_review;
+mod image;
 mod managed;
 #[cfg(test)]
 mod merge_limit_tests;
@@ -38,6 +40,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
+use tidegate_store::Slot;
 
 use self::code_updates::PinnedTable;
 use self::codes::{CodeSource, CodedRun};
@@ -61,6 +64,8 @@ const REMOVED_ROW_RATIO: usize = 4;
 
 /// Orders rows as they are inserted, which tells the run that holds a row.
 type RowPosition = (Timestamp, u32);
+/// A run and its removed slots.
+type ListedRun = (Arc<Run>, Vec<Slot>);
 
 /// The attribute index of one collection.
 ///
@@ -100,7 +105,7 @@ struct RunState {
     /// The run holds the rows after those of the previous run, through this position.
     last_position: RowPosition,
     row_count: usize,
-    removed_slots: Vec<u32>,
+    removed_slots: Vec<Slot>,
     memory_bytes: usize,
 }
 
@@ -132,7 +137,7 @@ impl AttributeIndex {
     }
 
     /// Builds a batch from the slots and attributes of rows. Several threads may do so at once.
-    pub fn build_batch<'a>(&self, rows: impl Iterator<Item = (u32, &'a str)>) -> Batch {
+    pub fn build_batch<'a>(&self, rows: impl Iterator<Item = (Slot, &'a str)>) -> Batch {
         let mut dictionary = Arc::clone(&self.dictionary.lock());
         let mut builder = RunBuilder::default();
         let mut row_count = 0;
@@ -174,7 +179,7 @@ impl AttributeIndex {
     }
 
     /// Removes rows, given by slot and position.
-    pub fn remove(&self, rows: impl Iterator<Item = (u32, RowPosition)>) {
+    pub fn remove(&self, rows: impl Iterator<Item = (Slot, RowPosition)>) {
         let mut run_states = self.run_states.lock();
         for (slot, position) in rows {
             let index = run_states.partition_point(|state| state.last_position < position);
@@ -239,6 +244,15 @@ impl AttributeIndex {
         true
     }
 
+    /// Returns the dictionary, and the runs that reach `min_position` with their removed slots.
+    fn list_runs(&self, min_position: RowPosition) -> (Arc<FieldDictionary>, Vec<ListedRun>) {
+        let (run_states, snapshot) = (self.run_states.lock(), self.get_snapshot());
+        let runs = (snapshot.runs.iter().zip(&*run_states))
+            .filter(|(_, state)| state.last_position >= min_position)
+            .map(|(run, state)| (Arc::clone(&run.run), state.removed_slots.clone()));
+        (Arc::clone(&snapshot.dictionary), runs.collect())
+    }
+
     fn publish_change(&self, change: impl FnOnce(&mut AttributeSnapshot)) {
         let _run_states = self.run_states.lock();
         let mut snapshot = AttributeSnapshot::clone(&self.published.load());
@@ -248,7 +262,7 @@ impl AttributeIndex {
 
     pub fn get_memory_bytes(&self) -> usize {
         let get_bytes = |state: &RunState| {
-            state.memory_bytes + state.removed_slots.capacity() * size_of::<u32>()
+            state.memory_bytes + state.removed_slots.capacity() * size_of::<Slot>()
         };
         let snapshot = self.get_snapshot();
         let code_bytes: usize = snapshot.runs.iter().map(|run| run.get_code_bytes()).sum();

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
+use tidegate_store::Slot;
 
 use super::code_scan::scan_codes;
 use super::column_filter::ColumnFilter;
 use super::conjunction::ConjunctionFilter;
 use super::selection::Postings;
+use super::selector::TextSource;
 use super::{AttributeIndex, AttributeSnapshot, ManagedAttributeIndex, Selection};
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::slot_set::SlotSet;
+use crate::text::ManagedTextIndex;
 use crate::vector_index::Reranker;
 
 /// A scan of codes typically scores this many rows exactly for each hit.
@@ -24,8 +27,9 @@ const MAX_COLUMN_SURPLUS: f32 = 1.5;
 /// The attribute index at one watermark: its tail, and the runs as they were after the tail was
 /// copied.
 pub(crate) struct AttributeReader {
-    tail: Vec<u32>,
+    tail: Vec<Slot>,
     snapshot: Arc<AttributeSnapshot>,
+    text: Option<TextSource>,
 }
 
 impl AttributeReader {
@@ -34,6 +38,7 @@ impl AttributeReader {
         Self {
             tail,
             snapshot: index.structure.index.get_snapshot(),
+            text: None,
         }
     }
 
@@ -43,13 +48,35 @@ impl AttributeReader {
         (index.backlog.get_floor() != Timestamp::MAX).then(|| Self::new(index, Timestamp::MAX))
     }
 
+    /// Looks `$match` conditions up in the text index of the collection, if it has one.
+    pub fn with_text(
+        mut self,
+        index: Option<Arc<TrackedIndex<ManagedTextIndex>>>,
+        watermark: Timestamp,
+    ) -> Self {
+        self.text = index.map(|index| TextSource {
+            index,
+            watermark,
+            max_cost_rows: usize::MAX,
+        });
+        self
+    }
+
+    /// Skips each lookup in the text index that would cost more than testing `row_count` rows.
+    pub fn limit_text_lookups(mut self, row_count: usize) -> Self {
+        if let Some(text) = &mut self.text {
+            text.max_cost_rows = row_count;
+        }
+        self
+    }
+
     /// Returns the rows that the runs and columns may lack.
-    pub fn get_tail(&self) -> &[u32] {
+    pub fn get_tail(&self) -> &[Slot] {
         &self.tail
     }
 
     /// Returns a superset of all rows, some perhaps twice.
-    pub fn list_slots(&self) -> Vec<u32> {
+    pub fn list_slots(&self) -> Vec<Slot> {
         let mut slots = self.tail.clone();
         for coded_run in &self.snapshot.runs {
             slots.extend_from_slice(Postings::from_rows(&coded_run.run).get_slots());
@@ -59,7 +86,11 @@ impl AttributeReader {
 
     pub fn select(&self, filter: &Filter) -> Candidates<'_> {
         Candidates {
-            selection: self.snapshot.select(filter),
+            selection: self
+                .snapshot
+                .create_selector()
+                .with_text(self.text.as_ref())
+                .select(filter.get_expression(), false),
             reader: self,
         }
     }
@@ -119,7 +150,7 @@ impl<'a> Candidates<'a> {
     }
 
     /// Returns the candidates, some perhaps twice. There must be a bounded number of them.
-    pub fn to_list(&self) -> Vec<u32> {
+    pub fn to_list(&self) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(self.get_max_count());
         self.selection
             .visit_lists(&mut |list| slots.extend_from_slice(list.get_slots()));
@@ -129,7 +160,7 @@ impl<'a> Candidates<'a> {
     }
 
     /// Returns up to `count` evenly spaced candidates, or none if the index cannot exclude any row.
-    pub fn sample_slots(&self, count: usize) -> Vec<u32> {
+    pub fn sample_slots(&self, count: usize) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(count);
         if !matches!(self.selection, Selection::All) {
             let step = self.get_list_length().div_ceil(count).max(1);
@@ -177,13 +208,14 @@ impl<'a> Candidates<'a> {
         else {
             return reranker.rerank(&self.to_list());
         };
-        reranker.rerank(&self.reader.tail);
         let mut lists = Vec::new();
         self.selection
             .visit_lists(&mut |list| lists.push(list.clone()));
         let mut filter = self.create_conjunction_filter();
         filter.expect_matches(SCORED_ROWS_PER_HIT * k, self.get_list_length());
         scan_codes(&lists, (query, k), &mut filter, reranker);
+        // With the final distance bound, few rows of the tail need their attributes parsed.
+        reranker.rerank(&self.reader.tail);
     }
 
     /// Returns a filter that passes the candidates outside the [tail](AttributeReader::get_tail).
@@ -251,7 +283,7 @@ mod tests {
         }));
         let upserts = rows.iter().map(|row| Upsert::new(&row.0, &row.1, &row.2));
         let commands = [
-            Operation::CreateCollection(CollectionSettings { dimension, metric }),
+            Operation::CreateCollection(CollectionSettings::new(dimension, metric)),
             Operation::Write(Write {
                 upserts: upserts.collect(),
                 ..Write::default()
@@ -271,12 +303,14 @@ mod tests {
         let table = snapshot.find_table("rows").unwrap();
 
         let index = AttributeIndex::default();
-        let attributes =
-            (table.read_rows(table.scan_slots())).map(|(slot, row)| (slot, row.attributes));
+        let attributes = table
+            .read_rows(table.scan_slots())
+            .map(|(slot, row)| (slot, row.attributes.get_elided()));
         index.insert(index.build_batch(attributes), (Timestamp(1), 0));
         let open_reader = || AttributeReader {
             tail: Vec::new(),
             snapshot: index.get_snapshot(),
+            text: None,
         };
         let filter = Filter::parse(r#"{"group":0}"#).unwrap();
         assert!((0..100).any(|_| open_reader().select(&filter).record_code_scan(&index)));

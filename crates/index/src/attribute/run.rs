@@ -3,10 +3,13 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use bytemuck::{Pod, Zeroable, cast_slice};
 use tidegate_kernels::prefetch;
+use tidegate_store::Slot;
 
 use super::MAX_MERGED_RUNS;
-use super::term::Term;
+use super::term::{SHAPE_PREFIX, Term, get_field_number};
+use crate::image::decode_array;
 use crate::slot_set::SlotSet;
 
 const KEY_BYTES: usize = size_of::<u128>();
@@ -23,12 +26,13 @@ pub(super) struct Run {
     term_bytes: Vec<u8>,
     /// Where each term starts in `term_bytes` and in `slots`, and where the last one ends.
     offsets: Vec<Offsets>,
-    slots: Vec<u32>,
+    slots: Vec<Slot>,
     /// The key of one term in [`FENCE_SPACING`]. Searching these first saves most cache misses.
     fence_keys: Vec<u128>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
 struct Offsets {
     term: u32,
     slot: u32,
@@ -86,9 +90,20 @@ impl Run {
     /// there.
     pub fn merge(
         inputs: &[(&Run, &SlotSet)],
+        on_postings: impl FnMut(&[u8], usize, Range<usize>),
+    ) -> Self {
+        let runs = Vec::from_iter(inputs.iter().map(|(run, _)| *run));
+        let map_slot = |input: usize, slot| (!inputs[input].1.contains(slot)).then_some(slot);
+        Self::merge_mapped(&runs, map_slot, on_postings)
+    }
+
+    /// Does the same, but `map_slot` replaces or drops each slot of the input at an index.
+    pub fn merge_mapped(
+        inputs: &[&Run],
+        map_slot: impl Fn(usize, Slot) -> Option<Slot>,
         mut on_postings: impl FnMut(&[u8], usize, Range<usize>),
     ) -> Self {
-        let sum = |get_size: fn(&Run) -> usize| inputs.iter().map(|(run, _)| get_size(run)).sum();
+        let sum = |get_size: fn(&Run) -> usize| inputs.iter().map(|run| get_size(run)).sum();
         let mut merged = Self::with_capacity(
             sum(|run| run.term_bytes.len()),
             sum(Run::get_term_count),
@@ -98,16 +113,16 @@ impl Run {
         let mut cursors: Vec<_> = inputs
             .iter()
             .enumerate()
-            .filter_map(|(input, (run, _))| Some((run.get_sorted_term(0)?, 0, input)))
+            .filter_map(|(input, run)| Some((run.get_sorted_term(0)?, 0, input)))
             .collect();
         cursors.sort_unstable_by_key(|(term, ..)| *term);
         let mut cursors = &mut cursors[..];
         while let [(term, index, input), ..] = *cursors {
-            let (run, removed_slots) = inputs[input];
+            let run = inputs[input];
             let postings = run.get_postings(index..index + 1);
             on_postings(term.bytes, input, postings.clone());
             for &slot in &run.slots[postings] {
-                if !removed_slots.contains(slot) {
+                if let Some(slot) = map_slot(input, slot) {
                     merged.slots.push(slot);
                 }
             }
@@ -134,6 +149,36 @@ impl Run {
         merged.finish()
     }
 
+    /// Returns the input of [`from_arrays`](Self::from_arrays).
+    pub fn get_arrays(&self) -> [&[u8]; 3] {
+        let term_bytes = &self.term_bytes[..self.term_bytes.len() - KEY_BYTES];
+        [
+            term_bytes,
+            cast_slice(&self.offsets),
+            cast_slice(&self.slots),
+        ]
+    }
+
+    pub fn from_arrays(arrays: Vec<Vec<u8>>) -> Option<Self> {
+        let [term_bytes, offsets, slots] = arrays.try_into().ok()?;
+        let run = Self {
+            term_bytes,
+            offsets: decode_array(offsets),
+            slots: decode_array(slots),
+            fence_keys: Vec::new(),
+        };
+        Some(run.finish())
+    }
+
+    /// Returns the field numbers and the rows of each shape. Every row has one shape.
+    pub fn iter_shapes(&self) -> impl Iterator<Item = (impl Iterator<Item = u32>, &[Slot])> {
+        (self.find_term(&SHAPE_PREFIX)..self.get_term_count()).map(|index| {
+            let (fields, _) = self.get_term(index)[SHAPE_PREFIX.len()..].as_chunks();
+            let slots = &self.slots[self.get_postings(index..index + 1)];
+            (fields.iter().copied().map(get_field_number), slots)
+        })
+    }
+
     #[inline(always)]
     fn get_sorted_term(&self, index: usize) -> Option<SortedTerm<'_>> {
         let [start, end] = self.offsets.get(index..)?.first_chunk()?;
@@ -152,7 +197,7 @@ impl Run {
 
     /// Returns the slot of every posting.
     #[inline]
-    pub fn get_all_slots(&self) -> &[u32] {
+    pub fn get_all_slots(&self) -> &[Slot] {
         &self.slots
     }
 
@@ -314,14 +359,14 @@ impl PartialEq for SortedTerm<'_> {
 pub(super) struct RunBuilder {
     term_bytes: Vec<u8>,
     /// Each term's range in `term_bytes`, and its slot.
-    entries: Vec<(Range<u32>, u32)>,
+    entries: Vec<(Range<u32>, Slot)>,
     /// The terms of the earlier rows.
     sorted_runs: Vec<Run>,
 }
 
 impl RunBuilder {
     #[inline]
-    pub fn add_term(&mut self, term: &[u8], slot: u32) {
+    pub fn add_term(&mut self, term: &[u8], slot: Slot) {
         let start = self.term_bytes.len() as u32;
         self.term_bytes.extend_from_slice(term);
         self.entries
@@ -329,7 +374,7 @@ impl RunBuilder {
     }
 
     /// Drops the terms that were just added for `slot`.
-    pub fn remove_last_row(&mut self, slot: u32) {
+    pub fn remove_last_row(&mut self, slot: Slot) {
         while self
             .entries
             .pop_if(|(_, last_slot)| *last_slot == slot)

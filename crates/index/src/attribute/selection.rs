@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tidegate_core::preemption::yield_thread;
+use tidegate_store::Slot;
 
 use super::AttributeSnapshot;
 use super::codes::FieldCodes;
@@ -12,10 +13,10 @@ use super::run::Run;
 use super::term::{FieldId, SHAPE_PREFIX};
 use crate::slot_set::SlotSet;
 
-/// Consecutive postings of one run.
+/// Consecutive postings of one run, or the slots of a [`Selection::Slots`].
 #[derive(Clone)]
 pub(crate) struct Postings<'a> {
-    pub(super) run: &'a Run,
+    pub(super) all_slots: &'a [Slot],
     pub(super) range: Range<usize>,
     /// Absent for the postings of rows that lack a field.
     pub(super) field: Option<FieldId>,
@@ -26,7 +27,7 @@ impl<'a> Postings<'a> {
     /// Returns the postings of the shape terms at `indexes`.
     pub(super) fn from_shapes(run: &'a Run, indexes: Range<usize>) -> Self {
         Self {
-            run,
+            all_slots: run.get_all_slots(),
             range: run.get_postings(indexes),
             field: None,
             codes: None,
@@ -39,8 +40,8 @@ impl<'a> Postings<'a> {
     }
 
     #[inline]
-    pub fn get_slots(&self) -> &'a [u32] {
-        &self.run.get_all_slots()[self.range.clone()]
+    pub fn get_slots(&self) -> &'a [Slot] {
+        &self.all_slots[self.range.clone()]
     }
 }
 
@@ -69,7 +70,10 @@ pub(crate) struct Exclusion<'a> {
 
 impl<'a> Exclusion<'a> {
     fn iter_all_rows(&self) -> impl Iterator<Item = Postings<'a>> {
-        (self.snapshot.runs.iter()).map(|run| Postings::from_rows(&run.run))
+        self.snapshot
+            .runs
+            .iter()
+            .map(|run| Postings::from_rows(&run.run))
     }
 
     /// Assumes disjoint lists, so that a search expects few matches whenever that is possible.
@@ -84,7 +88,11 @@ impl<'a> Exclusion<'a> {
         // A slot can be reused, so each run overrides the older ones.
         for rows in self.iter_all_rows() {
             slots.insert_all(rows.get_slots());
-            for list in (self.lists.iter()).filter(|list| std::ptr::eq(list.run, rows.run)) {
+            for list in self
+                .lists
+                .iter()
+                .filter(|list| std::ptr::eq(list.all_slots, rows.all_slots))
+            {
                 for &slot in list.get_slots() {
                     slots.remove(slot);
                 }
@@ -100,6 +108,8 @@ pub(crate) enum Selection<'a> {
     All,
     /// The rows that pass the conditions on one field.
     Field(FieldLookup<'a>),
+    /// The rows that the text index lists for a `$match` condition.
+    Slots(Vec<Slot>),
     /// The rows without certain array elements.
     Exclusion(Exclusion<'a>),
     /// The slots that are in every operand. The operands are ordered by their cost.
@@ -130,6 +140,7 @@ impl<'a> Selection<'a> {
     pub fn get_list_length(&self) -> usize {
         match self {
             Self::All => usize::MAX,
+            Self::Slots(slots) => slots.len(),
             Self::Exclusion(exclusion) => exclusion.snapshot.row_count,
             Self::Field(lookup) => lookup.lists.iter().map(|list| list.range.len()).sum(),
             Self::Intersection(operands) => operands[0].get_list_length(),
@@ -139,8 +150,14 @@ impl<'a> Selection<'a> {
 
     /// Passes lists that cover the selection to `visit`, using only the shortest operand of each
     /// intersection. The selection must not be `All`.
-    pub fn visit_lists(&self, visit: &mut impl FnMut(&Postings<'a>)) {
+    pub fn visit_lists<'s>(&'s self, visit: &mut impl FnMut(&Postings<'s>)) {
         match self {
+            Self::Slots(slots) => visit(&Postings {
+                all_slots: slots,
+                range: 0..slots.len(),
+                field: None,
+                codes: None,
+            }),
             Self::All => unreachable!("a selection of all rows has no lists"),
             Self::Field(lookup) => lookup.lists.iter().for_each(visit),
             Self::Exclusion(exclusion) => exclusion.iter_all_rows().for_each(|rows| visit(&rows)),
@@ -155,7 +172,7 @@ impl<'a> Selection<'a> {
     pub(super) fn visit_scalar_fields(&self, visit: &mut impl FnMut(FieldId)) {
         match self {
             Self::Field(lookup) if lookup.needs_column => visit(lookup.query.field),
-            Self::All | Self::Field(_) | Self::Exclusion(_) => {}
+            Self::All | Self::Field(_) | Self::Exclusion(_) | Self::Slots(_) => {}
             Self::Intersection(operands) | Self::Union(operands) => operands
                 .iter()
                 .for_each(|operand| operand.visit_scalar_fields(visit)),
@@ -174,7 +191,7 @@ impl<'a> Selection<'a> {
     pub(super) fn has_selective_exclusion(&self) -> bool {
         const MAX_REMAINING_FRACTION: f32 = 0.05;
         match self {
-            Self::All | Self::Field(_) => false,
+            Self::All | Self::Field(_) | Self::Slots(_) => false,
             Self::Exclusion(exclusion) => exclusion.estimate_fraction() <= MAX_REMAINING_FRACTION,
             Self::Intersection(operands) | Self::Union(operands) => {
                 operands.iter().any(Self::has_selective_exclusion)
@@ -188,7 +205,9 @@ impl<'a> Selection<'a> {
         match self {
             Self::All => 1.0,
             Self::Exclusion(exclusion) => exclusion.estimate_fraction(),
-            Self::Field(_) => self.get_list_length() as f32 / row_count.max(1) as f32,
+            Self::Field(_) | Self::Slots(_) => {
+                self.get_list_length() as f32 / row_count.max(1) as f32
+            }
             Self::Intersection(operands) => operands.iter().map(estimate).product(),
             Self::Union(operands) => operands.iter().map(estimate).sum(),
         }

@@ -5,15 +5,20 @@
 
 use std::ops::Range;
 use std::slice;
+use std::sync::Arc;
 
+use tidegate_core::Timestamp;
 use tidegate_filter::{Condition, Expression};
+use tidegate_text::TermSet;
 
 use super::AttributeSnapshot;
 use super::dictionary::Field;
 use super::field_query::{FieldQuery, FieldTerms};
 use super::run::TermSearch;
 use super::selection::{Exclusion, FieldLookup, Postings, Selection};
-use super::term::{self, FieldId, SHAPE_PREFIX, Term};
+use super::term::{self, FIRST_PATH_FIELD, FieldId, SHAPE_PREFIX, Term};
+use crate::pipeline::tracked_index::TrackedIndex;
+use crate::text::ManagedTextIndex;
 
 /// Testing this many rows costs about as much as looking up another condition.
 const SHORT_LIST_LENGTH: usize = 200;
@@ -26,10 +31,22 @@ const SELECTION_BUDGET: usize = 1 << 20;
 /// and a selection runs without yielding on a thread that serves other requests.
 const SHAPE_BUDGET: usize = 1 << 15;
 
+/// Testing a row for `$match` costs about as much as reading this many postings of the text index.
+const TEXT_POSTINGS_PER_ROW: usize = 100;
+
+/// The text index at one watermark.
+pub(super) struct TextSource {
+    pub index: Arc<TrackedIndex<ManagedTextIndex>>,
+    pub watermark: Timestamp,
+    /// A lookup may cost as much as testing this many rows.
+    pub max_cost_rows: usize,
+}
+
 /// Looks one filter up in one state of the index.
 pub(super) struct Selector<'a> {
     snapshot: &'a AttributeSnapshot,
     remaining_budget: usize,
+    text: Option<&'a TextSource>,
     remaining_shape_budget: usize,
 }
 
@@ -66,8 +83,13 @@ impl<'a> Selector<'a> {
         Self {
             snapshot,
             remaining_budget: SELECTION_BUDGET,
+            text: None,
             remaining_shape_budget: SHAPE_BUDGET,
         }
+    }
+
+    pub fn with_text(self, text: Option<&'a TextSource>) -> Self {
+        Self { text, ..self }
     }
 
     pub fn select(mut self, expression: &Expression, is_negated: bool) -> Selection<'a> {
@@ -91,15 +113,24 @@ impl<'a> Selector<'a> {
                 let select = |operand| self.select_within(operand, is_negated, enclosing);
                 Selection::from_union(operands.iter().map(select).collect())
             }
-            (Expression::Attribute { name, condition }, _) => match dictionary.get_field(name) {
-                Some(_) => self.select_all(slice::from_ref(expression), is_negated, enclosing),
-                None if dictionary.can_add_field(name)
-                    && condition.matches_missing_attribute() == is_negated =>
-                {
-                    Selection::Union(Vec::new())
+            (
+                Expression::Attribute {
+                    name,
+                    condition: Condition::Match(terms),
+                },
+                false,
+            ) => self.select_terms(name, terms, usize::MAX),
+            (Expression::Attribute { name, condition }, _) => {
+                match dictionary.find_tested_field(name) {
+                    Some(_) => self.select_all(slice::from_ref(expression), is_negated, enclosing),
+                    None if dictionary.is_unused_name(name)
+                        && condition.matches_missing_attribute() == is_negated =>
+                    {
+                        Selection::Union(Vec::new())
+                    }
+                    None => Selection::All,
                 }
-                None => Selection::All,
-            },
+            }
         }
     }
 
@@ -111,14 +142,21 @@ impl<'a> Selector<'a> {
         enclosing: &[FieldConditions<'_, '_>],
     ) -> Selection<'a> {
         let mut groups: Vec<FieldConditions> = Vec::new();
-        let mut other_operands = Vec::new();
+        let (mut other_operands, mut text_conditions) = (Vec::new(), Vec::new());
         for operand in operands {
             let (inner, is_inner_negated) = match operand {
                 Expression::Not(inner) => (&**inner, !is_negated),
                 _ => (operand, is_negated),
             };
-            if let Expression::Attribute { name, condition } = inner
-                && let Some(field) = self.snapshot.dictionary.get_field(name)
+            if let Expression::Attribute {
+                name,
+                condition: Condition::Match(terms),
+            } = inner
+                && !is_inner_negated
+            {
+                text_conditions.push((name, terms));
+            } else if let Expression::Attribute { name, condition } = inner
+                && let Some(field) = self.snapshot.dictionary.find_tested_field(name)
             {
                 let mut group = FieldConditions::new(field, condition, is_inner_negated);
                 if let Some(other) = groups.iter_mut().rfind(|other| other.field.id == field.id)
@@ -135,7 +173,8 @@ impl<'a> Selector<'a> {
                 other_operands.push(operand);
             }
         }
-        let mut selections: Vec<_> = (other_operands.into_iter())
+        let mut selections: Vec<_> = other_operands
+            .into_iter()
             .map(|operand| self.select_within(operand, is_negated, &groups))
             .collect();
         // Equalities first, because one of them can make the other lookups pointless.
@@ -149,7 +188,23 @@ impl<'a> Selector<'a> {
             checked_count = selections.len();
             self.select_field(group, &mut selections);
         }
+        for (name, terms) in text_conditions {
+            let lengths = selections.iter().map(Selection::get_list_length);
+            selections.push(self.select_terms(name, terms, lengths.fold(usize::MAX, usize::min)));
+        }
         Selection::from_intersection(selections)
+    }
+
+    /// Selects a `$match` condition, unless testing `candidate_count` rows is cheaper.
+    fn select_terms(&self, name: &str, terms: &TermSet, candidate_count: usize) -> Selection<'a> {
+        let slots = self.text.and_then(|text| {
+            let max_count = candidate_count
+                .min(text.max_cost_rows)
+                .saturating_mul(TEXT_POSTINGS_PER_ROW);
+            text.index
+                .select_slots(text.watermark, name, terms, max_count)
+        });
+        slots.map_or(Selection::All, Selection::Slots)
     }
 
     /// Returns `false`, and leaves `query` unchanged, if that exceeds the budget.
@@ -234,8 +289,10 @@ impl<'a> Selector<'a> {
         let mut lists = Vec::with_capacity(runs.len());
         let mut searches = Vec::new();
         for ranges in ranges.chunks(RANGE_BATCH_LENGTH) {
-            let iter_pairs =
-                || (runs.iter()).flat_map(|run| ranges.iter().map(move |terms| (run, terms)));
+            let iter_pairs = || {
+                runs.iter()
+                    .flat_map(|run| ranges.iter().map(move |terms| (run, terms)))
+            };
             searches.clear();
             for (run, terms) in iter_pairs() {
                 searches.push(TermSearch::new(&run.run, &terms.start));
@@ -259,7 +316,7 @@ impl<'a> Selector<'a> {
                 if start < end {
                     self.remaining_budget = self.remaining_budget.checked_sub(1)?;
                     lists.push(Postings {
-                        run,
+                        all_slots: run.get_all_slots(),
                         range: run.get_postings(start..end),
                         field: Some(field),
                         codes: coded_run.find_codes(field),
@@ -273,11 +330,31 @@ impl<'a> Selector<'a> {
     /// Adds the postings of the rows that lack `field`. Returns `None` if they exceed the budget.
     fn add_missing_rows(&mut self, field: FieldId, lists: &mut Vec<Postings<'a>>) -> Option<()> {
         for run in self.snapshot.runs.iter().map(|coded_run| &*coded_run.run) {
-            let shapes = run.find_term(&SHAPE_PREFIX)..run.get_term_count();
-            self.remaining_shape_budget = self.remaining_shape_budget.checked_sub(shapes.len())?;
-            for index in shapes.filter(|&index| !term::has_field(run.get_term(index), field)) {
-                self.remaining_budget = self.remaining_budget.checked_sub(1)?;
-                lists.push(Postings::from_shapes(run, index..index + 1));
+            let mut index = run.find_term(&SHAPE_PREFIX);
+            let shape_count = run.get_term_count() - index;
+            // Optional nested values multiply the shapes, which must not slow the other fields.
+            let skips_paths = field < FIRST_PATH_FIELD && self.snapshot.dictionary.has_paths();
+            if !skips_paths && shape_count > self.remaining_shape_budget {
+                return None;
+            }
+            while index < run.get_term_count() {
+                self.remaining_shape_budget = self.remaining_shape_budget.checked_sub(1)?;
+                let shape = run.get_term(index);
+                let end = skips_paths.then(|| term::find_path_variants_end(shape));
+                let end = match end.flatten() {
+                    Some(end)
+                        if index + 1 < run.get_term_count()
+                            && run.get_term(index + 1) < &end[..] =>
+                    {
+                        run.find_term(&end)
+                    }
+                    _ => index + 1,
+                };
+                if !term::has_field(shape, field) {
+                    self.remaining_budget = self.remaining_budget.checked_sub(1)?;
+                    lists.push(Postings::from_shapes(run, index..end));
+                }
+                index = end;
             }
         }
         Some(())

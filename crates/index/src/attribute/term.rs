@@ -24,6 +24,9 @@ pub(super) type Term = SmallVec<[u8; 24]>;
 /// Identifies an attribute name within one collection.
 pub(super) type FieldId = [u8; 2];
 
+/// Names with a dot have the ids from this one, and come last in a shape term.
+pub(super) const FIRST_PATH_FIELD: FieldId = [0x40, 0];
+
 /// The type of a value.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Tag {
@@ -37,8 +40,15 @@ pub(super) enum Tag {
     LocalTime,
     /// An object, an empty array or a nested container.
     Container,
+    /// A string that is [elided](tidegate_filter::elision). Its term has only its hash.
+    LongString,
     /// An array whose elements are not indexed, so any condition may hold for it.
     LongArray,
+}
+
+/// Returns `field` as a number.
+pub(super) fn get_field_number(field: FieldId) -> u32 {
+    u16::from_be_bytes(field).into()
 }
 
 /// Returns the id in the terms of the arrays of `field`. Arrays have their own, so that the other
@@ -50,6 +60,12 @@ pub(super) fn get_element_field(field: FieldId) -> FieldId {
 /// Returns the lowest term of type `tag` in a field.
 pub(super) fn encode_tag(field: FieldId, tag: Tag) -> Term {
     Term::from_slice(&[field[0], field[1], tag as u8])
+}
+
+pub(super) fn encode_long_string(field: FieldId, hash: u32) -> Term {
+    let mut term = encode_tag(field, Tag::LongString);
+    term.extend_from_slice(&hash.to_be_bytes());
+    term
 }
 
 /// Replaces `term` with the term of `scalar`.
@@ -122,6 +138,11 @@ pub(super) fn has_exact_term(scalar: &Scalar<'_>) -> bool {
 pub(super) fn get_equal_terms(field: FieldId, scalar: &Scalar<'_>) -> Range<Term> {
     let mut start = Term::new();
     encode_scalar(field, scalar, &mut start);
+    get_single_term(start)
+}
+
+/// Returns the range that holds only `start`.
+pub(super) fn get_single_term(start: Term) -> Range<Term> {
     let mut end = start.clone();
     end.push(0);
     start..end
@@ -182,6 +203,16 @@ pub(super) fn get_terms_with_prefix(prefix: &[u8]) -> Range<Term> {
         }
     }
     Term::from_slice(prefix)..end
+}
+
+/// Returns the end of the shapes that follow `shape` and differ from it only in their paths, or
+/// `None` if it has no path.
+pub(super) fn find_path_variants_end(shape: &[u8]) -> Option<Term> {
+    let (fields, _) = shape[SHAPE_PREFIX.len()..].as_chunks();
+    let index = fields.iter().position(|&field| field >= FIRST_PATH_FIELD)?;
+    let mut end = Term::from_slice(&shape[..SHAPE_PREFIX.len() + size_of_val(&fields[..index])]);
+    end.push(0xff);
+    Some(end)
 }
 
 /// Returns whether rows with the term `shape` have the field.

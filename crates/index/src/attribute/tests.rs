@@ -1,12 +1,22 @@
 use rand::prelude::*;
 use serde_json::{Map, Value, json};
 use tidegate_core::ClusterVersion;
+use tidegate_filter::elision::elide_long_strings;
 
 use super::*;
 use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
-const FIELD_NAMES: [&str; 4] = ["scalar", "mixed", "sparse", "absent"];
+const FIELD_NAMES: [&str; 8] = [
+    "scalar",
+    "mixed",
+    "sparse",
+    "absent",
+    "nested.a",
+    "nested.a.a",
+    "nested.absent",
+    "scalar.a",
+];
 
 /// Generates UUIDs and date-times that are often equal or adjacent. Each bit of `variations` lets one
 /// part of their spelling vary.
@@ -56,6 +66,17 @@ fn generate_array(rng: &mut StdRng, length: Range<usize>) -> Value {
         .collect()
 }
 
+fn generate_nested_value(rng: &mut StdRng, depth: usize) -> Value {
+    match rng.random_range(0..if depth == 0 { 8 } else { 24 }) {
+        0 => generate_array(rng, 30..70),
+        1..3 => generate_array(rng, 0..3),
+        3..8 => generate_scalar(rng),
+        8..14 => json!({"a": generate_nested_value(rng, depth - 1)}),
+        14..18 => json!({"a": generate_nested_value(rng, depth - 1), "a.a": generate_scalar(rng)}),
+        _ => json!([(); 2].map(|()| generate_nested_value(rng, depth - 1))),
+    }
+}
+
 fn generate_attributes(rng: &mut StdRng) -> String {
     let mut attributes = Map::new();
     attributes.insert("scalar".into(), generate_scalar(rng));
@@ -69,6 +90,12 @@ fn generate_attributes(rng: &mut StdRng) -> String {
     attributes.insert("mixed".into(), mixed);
     if rng.random() {
         attributes.insert("sparse".into(), generate_scalar(rng));
+    }
+    attributes.insert("nested".into(), generate_nested_value(rng, 3));
+    for name in ["nested.a", "scalar.a"] {
+        if rng.random_bool(0.2) {
+            attributes.insert(name.into(), generate_nested_value(rng, 1));
+        }
     }
     Value::Object(attributes).to_string()
 }
@@ -123,14 +150,15 @@ impl Model {
     /// Checks the selections of a filter and of its negation, at each version.
     fn check_selections(&self, text: &str) {
         let snapshot = self.index.get_snapshot();
-        let versions = [ClusterVersion::V1, ClusterVersion::V2];
+        let versions = [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V4];
         for filter in versions
             .iter()
             .flat_map(|&version| Filter::parse_at_version(text, version))
         {
             for is_negated in [false, true] {
-                let selection =
-                    (snapshot.create_selector()).select(filter.get_expression(), is_negated);
+                let selection = snapshot
+                    .create_selector()
+                    .select(filter.get_expression(), is_negated);
                 if matches!(selection, Selection::All) {
                     continue;
                 }
@@ -145,9 +173,9 @@ impl Model {
                         && filter.matches(attributes) != is_negated
                     {
                         assert!(
-                            collected.contains(slot)
-                                && listed.contains(slot)
-                                && columns.contains(slot),
+                            collected.contains(Slot(slot))
+                                && listed.contains(Slot(slot))
+                                && columns.contains(Slot(slot)),
                             "{text} on {attributes}, is_negated: {is_negated}"
                         );
                     }
@@ -157,17 +185,23 @@ impl Model {
     }
 
     fn replace_rows(&mut self, rows: Vec<(u32, String)>) {
+        let rows = Vec::from_iter(rows.into_iter().map(|(slot, row)| (Slot(slot), row)));
         self.timestamp = self.timestamp.next();
         for (slot, attributes) in &rows {
             self.rows
-                .resize(self.rows.len().max(*slot as usize + 1), None);
-            let previous = self.rows[*slot as usize].replace((self.timestamp, attributes.clone()));
+                .resize(self.rows.len().max(slot.to_index() + 1), None);
+            let previous = self.rows[slot.to_index()].replace((self.timestamp, attributes.clone()));
             self.index.remove(
                 previous
                     .map(|(timestamp, _)| (*slot, (timestamp, 0)))
                     .into_iter(),
             );
         }
+        let rows = Vec::from_iter(rows.into_iter().map(|(slot, attributes)| {
+            let mut elided = String::new();
+            let is_long = elide_long_strings(&attributes, &mut elided);
+            (slot, if is_long { elided } else { attributes })
+        }));
         let rows = rows.iter().map(|(slot, attributes)| (*slot, &**attributes));
         self.index
             .insert(self.index.build_batch(rows), (self.timestamp, 0));
@@ -179,6 +213,37 @@ impl Model {
             .select(&Filter::parse(filter).unwrap())
             .get_list_length()
     }
+}
+
+#[test]
+fn elided_strings_are_selected_by_every_condition_and_equalities_stay_selective() {
+    let long_values =
+        Vec::from_iter((0..20).map(|index| json!(format!("{index}\n{}", "x".repeat(300)))));
+    let arrays = long_values.iter().map(|value| json!([value, "short"]));
+    let values =
+        long_values
+            .iter()
+            .cloned()
+            .chain(arrays)
+            .chain([json!("short"), json!(1), json!({})]);
+    let model = Model::from_values(values);
+    let long = &long_values[7];
+    for operand in [long, &json!("short"), &json!("5"), &json!(1)] {
+        for operator in ["$eq", "$ne", "$gt", "$gte", "$lt", "$lte"] {
+            model.check_selections(&json!({"value": {operator: operand}}).to_string());
+        }
+    }
+    for condition in [
+        json!([long, "short"]),
+        json!({"$in": [long, 1, long_values[3]]}),
+        json!({"$match": "7"}),
+    ] {
+        model.check_selections(&json!({"value": condition}).to_string());
+    }
+    assert_eq!(
+        model.count_selected_slots(&json!({"value": long}).to_string()),
+        2
+    );
 }
 
 #[test]
@@ -200,16 +265,16 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
                 index.remove(
                     rows[slot]
                         .take()
-                        .map(|(timestamp, _)| (slot as u32, (timestamp, 0)))
+                        .map(|(timestamp, _)| (Slot::from_index(slot), (timestamp, 0)))
                         .into_iter(),
                 );
             }
         });
-        for _ in 0..50 {
+        for _ in 0..100 {
             model.check_selections(&generate_filter(rng, 3).to_string());
         }
     }
-    assert_eq!(model.index.get_snapshot().columns.len(), 3);
+    assert_eq!(model.index.get_snapshot().columns.len(), 6);
 }
 
 #[test]
@@ -265,6 +330,32 @@ fn instants_and_their_prefixes_select_only_their_rows() {
 }
 
 #[test]
+fn a_path_selects_only_its_rows() {
+    let model = Model::from_values(
+        (0..1_000).map(|id| json!({"id": id, "items": [{"tag": id % 10}, {"tag": 10}]})),
+    );
+    for (filter, expected) in [
+        (r#"{"value.id": {"$gte": 500, "$lt": 510}}"#, 10),
+        (r#"{"value.items.tag": 3}"#, 100),
+        (r#"{"value.id": null}"#, 0),
+        (r#"{"value.absent": 1}"#, 0),
+    ] {
+        assert_eq!(model.count_selected_slots(filter), expected, "{filter}");
+    }
+}
+
+#[test]
+fn an_object_with_ever_new_names_leaves_the_other_fields_indexed() {
+    let create_value = |id: u32| json!({(id % 5_000).to_string(): 1, format!("a{}", id % 211): 1, format!("b{}", id % 199): 1});
+    let mut model = Model::from_values((0..40_000).map(create_value));
+    model.replace_rows(vec![(0, r#"{"late":1,"other":{"id":1}}"#.into())]);
+    for filter in [r#"{"late":1}"#, r#"{"other.id":1}"#, r#"{"value":null}"#] {
+        assert_eq!(model.count_selected_slots(filter), 1, "{filter}");
+    }
+    model.check_selections(r#"{"value.4999":1}"#);
+}
+
+#[test]
 fn one_array_adds_only_itself_to_a_range() {
     let numbers = (0..10_000).map(|number| json!(number));
     let model = Model::from_values(numbers.chain([json!([0, 9_999])]));
@@ -274,7 +365,7 @@ fn one_array_adds_only_itself_to_a_range() {
     model.index.update_columns();
     let snapshot = model.index.get_snapshot();
     let columns = ColumnFilter::new(&[snapshot.select(&Filter::parse(filter).unwrap())]);
-    assert!(columns.contains(10_000));
+    assert!(columns.contains(Slot(10_000)));
     assert!(columns.estimate_fraction() < 0.01);
 }
 
@@ -287,7 +378,7 @@ fn a_negation_excludes_the_arrays_that_have_other_elements_too() {
     let selection = snapshot.select(&Filter::parse(r#"{"value": {"$ne": "archived"}}"#).unwrap());
     let mut slots = SlotSet::default();
     selection.collect_into(&mut slots);
-    assert!(slots.contains(1));
+    assert!(slots.contains(Slot(1)));
     assert_eq!(slots.count_slots(), 11);
     assert!(selection.estimate_fraction(1_000) < 0.02);
     assert!(selection.has_selective_exclusion());
@@ -349,7 +440,9 @@ fn columns_reject_most_other_rows_as_values_and_slots_grow() {
             while model.index.update_columns() {}
             let snapshot = model.index.get_snapshot();
             let columns = ColumnFilter::new(&[snapshot.select(&filter)]);
-            let pass_count = (0..end).filter(|&slot| columns.contains(slot)).count();
+            let pass_count = (0..end)
+                .filter(|&slot| columns.contains(Slot(slot)))
+                .count();
             let match_count = (0..end)
                 .filter(|&slot| filter.matches(&build_row(slot).1))
                 .count();

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tidegate_filter::{DateTime, Scalar, TypedValue};
 
 use super::term::{self, FieldId, Tag, Term};
@@ -25,7 +26,7 @@ const PREFIX_DURATIONS: [(usize, i64); 6] = [
 ];
 
 /// Describes every value that was ever added.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ValueSummary {
     /// One bit for each [`Tag`].
     tags: u16,
@@ -33,7 +34,7 @@ pub(super) struct ValueSummary {
     date_time_format: Option<DateTimeFormat>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct DateTimeFormat {
     /// The offsets of the instants. The minimum exceeds the maximum if there is none.
     min_offset_seconds: i32,
@@ -96,7 +97,8 @@ impl ValueSummary {
     pub fn find_unordered_terms(&self, field: FieldId, tag: Tag, bound: &[u8]) -> Range<Term> {
         let terms = match tag {
             Tag::Uuid => (!self.has_uppercase_uuids).then(|| term::get_uuid_terms(field, bound)),
-            _ => (self.date_time_format)
+            _ => self
+                .date_time_format
                 .and_then(|format| format.find_unordered_seconds(tag, bound))
                 .map(|seconds| term::get_time_terms(field, tag, seconds)),
         };

@@ -1,9 +1,8 @@
 //! Detects within a few samples that the recall has fallen below the promise.
 //!
-//! Both tests are cumulative sums (CUSUM). The ladder's mean would take thousands of samples. The test
-//! of the recall decides. That of the distances responds sooner, but proves nothing about the recall.
+//! The test is a cumulative sum (CUSUM). A plain mean would take thousands of samples.
 
-use super::ladder::PROMISED_RECALL;
+use super::PROMISED_RECALL;
 
 /// The deficit grows while the mean recall is below this.
 const REFERENCE_RECALL: f64 = PROMISED_RECALL + 0.001;
@@ -13,17 +12,20 @@ const FULL_RATE_DEFICIT: f64 = 35.0;
 const ALARM_DEFICIT: f64 = 60.0;
 const MIN_DEVIATION: f64 = 0.09;
 
-/// Distances have shifted when their standard scores, less the slack for each, sum to the threshold.
-const SHIFT_SLACK: f64 = 0.25;
-const SHIFT_THRESHOLD: f64 = 24.0;
-const MAX_STANDARD_SCORE: f64 = 3.0;
-/// The test begins after this many distances, which also bounds the CPU for queries that keep shifting.
-const BASELINE_COUNT: f64 = 1_000.0;
+/// The standard deviation of the recall of one hit, at the promised mean.
+const BEST_HIT_DEVIATION: f64 = 0.22;
+/// A monitor takes every query that it can get above this deficit, and up to this sample count.
+const SUSPICIOUS_DEFICIT: f64 = 6.0;
+const MIN_SAMPLE_COUNT: usize = 32;
+/// A monitor's mean is that of about this many searches.
+const WINDOW_LENGTH: usize = 256;
+/// Searches that miss less than this share could miss twice as much.
+const SLACK_MISSED_SHARE: f64 = 0.02;
 
 #[derive(Default)]
 pub(super) struct RecallAlarm {
-    /// The standard deviation of one query's recall at the effort in use.
-    pub recall_deviation: f64,
+    /// The standard deviation of one query's recall.
+    recall_deviation: f64,
     deficit: f64,
     /// The samples since the deficit was last zero, and the sum of their recalls.
     sample_count: f64,
@@ -31,7 +33,7 @@ pub(super) struct RecallAlarm {
 }
 
 impl RecallAlarm {
-    /// Adds the `recall` of one real query at the effort in use.
+    /// Adds the `recall` of one real query.
     pub fn add_recall(&mut self, recall: f64) {
         let deficit = (REFERENCE_RECALL - recall) / self.recall_deviation.max(MIN_DEVIATION);
         self.deficit = (self.deficit + deficit).max(0.0);
@@ -43,7 +45,7 @@ impl RecallAlarm {
     }
 
     /// Returns the mean recall since it fell below the promise, if chance is unlikely to explain the fall.
-    pub fn find_fallen_recall(&self) -> Option<f64> {
+    fn find_fallen_recall(&self) -> Option<f64> {
         (self.deficit >= FULL_RATE_DEFICIT).then(|| self.recall_sum / self.sample_count)
     }
 
@@ -57,39 +59,43 @@ impl RecallAlarm {
     }
 }
 
-/// Follows the distance of the last hit of real queries.
+/// Follows the recall of one kind of real search, under the rule that it is served with.
 #[derive(Default)]
-pub(super) struct ShiftDetector {
-    count: f64,
-    mean: f64,
-    squared_deviation_sum: f64,
-    /// The cumulative sums for a shift up and for a shift down.
-    shift_sums: [f64; 2],
+pub(super) struct RecallMonitor {
+    pub alarm: RecallAlarm,
+    missed_share: f64,
+    sample_count: usize,
 }
 
-impl ShiftDetector {
-    /// Adds `distance`. If the distances have shifted, it starts again and returns `true`.
-    pub fn add_distance(&mut self, distance: f32) -> bool {
-        if !distance.is_finite() {
-            return false;
+impl RecallMonitor {
+    /// Adds the `recall` of a search, which is that of one hit if `is_best_hit`.
+    pub fn add_recall(&mut self, is_best_hit: bool, recall: f64) {
+        self.sample_count += 1;
+        self.missed_share += (1.0 - recall - self.missed_share) / WINDOW_LENGTH as f64;
+        self.alarm.recall_deviation = f64::from(is_best_hit) * BEST_HIT_DEVIATION;
+        self.alarm.add_recall(recall);
+        if let Some(recall) = self.alarm.find_fallen_recall() {
+            self.missed_share = 1.0 - recall;
         }
-        let deviation = f64::from(distance) - self.mean;
-        if self.count >= BASELINE_COUNT {
-            let variance = (self.squared_deviation_sum / self.count).max(f64::MIN_POSITIVE);
-            let score =
-                (deviation / variance.sqrt()).clamp(-MAX_STANDARD_SCORE, MAX_STANDARD_SCORE);
-            for (sum, score) in self.shift_sums.iter_mut().zip([score, -score]) {
-                *sum = (*sum + score - SHIFT_SLACK).max(0.0);
-            }
-        }
-        self.count += 1.0;
-        self.mean += deviation / self.count;
-        self.squared_deviation_sum += deviation * (f64::from(distance) - self.mean);
-        let has_shifted = self.shift_sums.iter().any(|&sum| sum >= SHIFT_THRESHOLD);
-        if has_shifted {
-            *self = Self::default();
-        }
-        has_shifted
+    }
+
+    pub fn get_missed_share(&self) -> f32 {
+        self.missed_share as f32
+    }
+
+    /// Returns whether the samples so far are too few, or suggest a low recall.
+    pub fn needs_samples(&self) -> bool {
+        self.sample_count < MIN_SAMPLE_COUNT || self.alarm.deficit > SUSPICIOUS_DEFICIT
+    }
+
+    /// Returns whether `monitors` have shown that a less strict rule would reach the recall.
+    pub fn have_slack(monitors: &[Self]) -> bool {
+        monitors
+            .iter()
+            .any(|monitor| monitor.sample_count >= 3 * WINDOW_LENGTH)
+            && monitors
+                .iter()
+                .all(|monitor| monitor.missed_share < SLACK_MISSED_SHARE)
     }
 }
 
@@ -97,37 +103,23 @@ impl ShiftDetector {
 mod tests {
     use rand::prelude::*;
 
-    use super::super::ladder::tests::draw_curve;
     use super::*;
 
     #[test]
-    fn only_harder_queries_raise_the_alarm() {
+    fn only_a_recall_below_the_promise_raises_the_alarm() {
         let rng = &mut StdRng::seed_from_u64(1);
         let mut alarm = RecallAlarm::default();
-        let mut count_samples = |difficulty: f32| {
+        let mut count_samples = |missed_share: f64| {
             (1..50_000).find(|_| {
-                alarm.add_recall(draw_curve(rng, difficulty).interpolate(1.0));
+                // Misses cluster in some queries.
+                let probability = -missed_share * rng.random::<f64>().ln();
+                let hits = (0..10).filter(|_| rng.random::<f64>() >= probability);
+                alarm.add_recall(hits.count() as f64 / 10.0);
                 alarm.is_raised()
             })
         };
-        assert_eq!(count_samples(1.0), None);
-        let sample_count = count_samples(4.0).unwrap();
+        assert_eq!(count_samples(0.04), None);
+        let sample_count = count_samples(0.12).unwrap();
         assert!(sample_count < 150, "{sample_count} samples");
-    }
-
-    #[test]
-    fn each_shift_of_the_distances_is_reported_once() {
-        let rng = &mut StdRng::seed_from_u64(1);
-        let mut detector = ShiftDetector::default();
-        let steps = [
-            (0.0, 20_000, 0),
-            (-0.3, 60, 1),
-            (-0.3, 5_000, 0),
-            (0.0, 60, 1),
-        ];
-        for (offset, count, expected) in steps {
-            let shifts = (0..count).filter(|_| detector.add_distance(offset + rng.random::<f32>()));
-            assert_eq!(shifts.count(), expected, "{offset}, {count}");
-        }
     }
 }

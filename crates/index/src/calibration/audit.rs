@@ -1,7 +1,7 @@
 //! Estimates the share of the true neighbors that reference searches miss.
 //!
 //! An exact answer costs as much as 60 searches on 3M rows, so a *reference search* with much more
-//! effort stands in for it. Each step of the audit compares one block of rows with the recent
+//! work stands in for it. Each step of the audit compares one block of rows with the recent
 //! references, and counts the rows that they should have returned. That corrects the recall without
 //! bias, even for rows that the index has lost.
 
@@ -10,12 +10,15 @@ use tidegate_filter::Filter;
 use tidegate_kernels::{
     ExactQuery, MIN_ACCURATE_SQUARED_NORM, compute_dot, compute_dot_matrix, normalize,
 };
-use tidegate_store::TableView;
+use tidegate_store::{Slot, TableView};
 
-use super::queries::{MAX_TOTAL_FILTER_BYTES, count_filter_bytes};
-use super::{PREFIX_COUNT, get_prefix_length};
-use crate::read::top_hits::is_match;
+use super::queries::{MAX_TOTAL_FILTER_BYTES, SampledQuery, count_filter_bytes};
+use crate::read::top_hits::{Neighbor, is_match};
 
+/// Misses are counted for two *prefixes* of the hits: all of them, and the best one.
+const PREFIX_COUNT: usize = 2;
+/// An estimate needs comparisons that are worth this many exact answers.
+const MIN_EXPOSURE: f64 = 8.0;
 /// The vectors that one step reads.
 const BLOCK_BYTES: usize = 128 << 10;
 /// One reference is kept for this many bytes of vectors, so each meets a quarter of the rows, or
@@ -39,20 +42,24 @@ pub(super) struct Reference {
     /// The distance of the last hit of each prefix.
     pub distance_bounds: [f64; PREFIX_COUNT],
     /// The hits, and the row that was left out.
-    pub known_slots: Vec<u32>,
+    pub known_slots: Vec<Slot>,
 }
 
-/// An estimate of the share of the true neighbors that references lack.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct MissRate {
-    pub mean: f64,
-    pub variance: f64,
-}
-
-impl MissRate {
-    /// Returns the mean less `error_count` standard errors.
-    pub fn compute_lower_bound(self, error_count: f64) -> f64 {
-        self.mean - error_count * self.variance.sqrt()
+impl Reference {
+    /// Describes the search for `query` on `table` that returned `hits`, which must not be empty.
+    pub fn new(table: TableView<'_>, query: SampledQuery, hits: &[Neighbor]) -> Self {
+        Self {
+            query: ExactQuery::new(table.get_collection().settings.metric, &query.vector),
+            k: query.k,
+            filter: query.filter,
+            timestamp: table.get_timestamp(),
+            distance_bounds: [hits[hits.len() - 1].distance, hits[0].distance],
+            known_slots: hits
+                .iter()
+                .map(|hit| hit.slot)
+                .chain(query.excluded_slot)
+                .collect(),
+        }
     }
 }
 
@@ -76,22 +83,19 @@ pub(super) struct Audit {
 }
 
 impl Audit {
-    pub fn get_exposure(&self) -> f64 {
-        self.exposure
-    }
-
-    /// Returns the estimate for each prefix. The exposure must not be zero.
-    pub fn get_miss_rates(&self) -> [MissRate; PREFIX_COUNT] {
-        self.miss_sums.map(|[sum, sum_of_squares]| MissRate {
-            mean: sum / self.exposure,
-            variance: sum_of_squares / self.exposure.powi(2),
-        })
+    /// Returns the share of the neighbors, or of the best ones, that references lack, less one standard error.
+    pub fn estimate_missed_share(&self, is_best_hit: bool) -> f64 {
+        let [sum, sum_of_squares] = self.miss_sums[usize::from(is_best_hit)];
+        (sum - sum_of_squares.sqrt()).max(0.0) / self.exposure.max(MIN_EXPOSURE)
     }
 
     /// Multiplies the weight of all comparisons so far by `factor`.
-    pub fn scale_weight(&mut self, factor: f64) {
+    fn scale_weight(&mut self, factor: f64) {
         self.exposure *= factor;
-        (self.miss_sums.iter_mut().flatten()).for_each(|sum| *sum *= factor);
+        self.miss_sums
+            .iter_mut()
+            .flatten()
+            .for_each(|sum| *sum *= factor);
     }
 
     /// Adds `reference`, in place of an old one if there are enough for the size of `table`.
@@ -129,9 +133,10 @@ impl Audit {
     fn prepare_vector(&self, table: TableView<'_>, vector: &mut [f32]) -> f32 {
         match table.get_collection().settings.metric {
             Metric::Cosine => normalize(vector),
-            Metric::L2 => {
-                (vector.iter_mut().zip(&self.center)).for_each(|(value, offset)| *value -= offset)
-            }
+            Metric::L2 => vector
+                .iter_mut()
+                .zip(&self.center)
+                .for_each(|(value, offset)| *value -= offset),
             Metric::Dot => {}
         }
         compute_dot(vector, vector)
@@ -144,18 +149,18 @@ impl Audit {
         let length = (BLOCK_BYTES / size_of::<f32>() / settings.dimension).min(slot_count);
         self.position = (self.position + POSITION_STEP).fract();
         let start = (self.position * slot_count as f64) as usize;
-        let slots = (start..start + length).map(|slot| (slot % slot_count) as u32);
+        let slots = (start..start + length).map(|slot| Slot::from_index(slot % slot_count));
+        let slots = Vec::from_iter(slots);
 
         let (mut rows, mut vectors, mut timestamps) = (Vec::new(), Vec::new(), Vec::new());
-        for slot in slots {
-            let Some((vector, lifetime)) = table.get_vector(slot).zip(table.get_lifetime(slot))
-            else {
+        for (vector, &slot) in table.read_vectors(&slots).zip(&slots) {
+            let Some((vector, lifetime)) = vector.zip(table.get_lifetime(slot)) else {
                 continue;
             };
             timestamps.push(lifetime.commit_timestamp);
             if filter.is_none_or(|filter| is_match(table, slot, filter)) {
                 let start = vectors.len();
-                vectors.extend_from_slice(vector);
+                vectors.extend_from_slice(&vector);
                 let squared_norm = self.prepare_vector(table, &mut vectors[start..]);
                 rows.push((slot, vector, lifetime.commit_timestamp, squared_norm));
             }
@@ -178,24 +183,28 @@ impl Audit {
             let limit = reference.distance_bounds[0] as f32
                 - norm_weight * self.squared_norms[index]
                 + MIN_ACCURATE_SQUARED_NORM;
-            let may_beat_bound = (dots[index * rows.len()..].iter().zip(&row_terms))
+            let may_beat_bound = dots[index * rows.len()..]
+                .iter()
+                .zip(&row_terms)
                 .map(|(dot, row_term)| row_term - dot_weight * dot < limit);
             if may_beat_bound.clone().fold(false, |any, next| any | next) {
                 let misses = rows.iter().zip(may_beat_bound).filter(|pair| {
-                    let (&(slot, vector, timestamp, _), may_beat_bound) = *pair;
+                    let (&(slot, ref vector, timestamp, _), may_beat_bound) = *pair;
                     may_beat_bound
                         && timestamp <= reference.timestamp
                         && !reference.known_slots.contains(&slot)
                         && reference.query.compute_precise_distance(vector)
                             < reference.distance_bounds[0]
-                        && (reference.filter.as_ref())
+                        && reference
+                            .filter
+                            .as_ref()
                             .is_none_or(|filter| is_match(table, slot, filter))
                 });
                 let distances = Vec::from_iter(
-                    misses.map(|(row, _)| reference.query.compute_precise_distance(row.1)),
+                    misses.map(|(row, _)| reference.query.compute_precise_distance(&row.1)),
                 );
                 for (prefix, [sum, sum_of_squares]) in self.miss_sums.iter_mut().enumerate() {
-                    let length = get_prefix_length(prefix, reference.k);
+                    let length = [reference.k, 1][prefix];
                     let is_missed =
                         |distance: &&f64| **distance < reference.distance_bounds[prefix];
                     let missed_count = distances.iter().filter(is_missed).take(length).count();
@@ -234,7 +243,7 @@ mod tests {
             assert!(results.iter().all(Result::is_ok), "{results:?}");
             store.pin_latest()
         };
-        let settings = CollectionSettings { dimension, metric };
+        let settings = CollectionSettings::new(dimension, metric);
         apply(1, Operation::CreateCollection(settings));
         let rows = generator.generate_rows(0, 10_000);
         let ids: Vec<String> = (0..10_000).map(|row| row.to_string()).collect();
@@ -252,7 +261,9 @@ mod tests {
         // A lost row counts if it beats the last hit, which is farther than the true last neighbor.
         for (lost_period, expected) in [(u32::MAX, 0.0..=0.0), (10, 0.08..=0.14)] {
             let slots = table.scan_slots();
-            let indexed: Vec<u32> = slots.filter(|slot| (slot + 1) % lost_period != 0).collect();
+            let indexed: Vec<Slot> = slots
+                .filter(|slot| (slot.0 + 1) % lost_period != 0)
+                .collect();
             let mut audit = Audit::default();
             for vector in queries.values.chunks(dimension) {
                 let query = ExactQuery::new(metric, vector);
@@ -275,7 +286,7 @@ mod tests {
                 audit.add_reference(table, reference);
                 (0..3).for_each(|_| audit.audit_block(audited.find_table("rows").unwrap(), None));
             }
-            let mean = audit.get_miss_rates()[0].mean;
+            let mean = audit.estimate_missed_share(false);
             assert!(expected.contains(&mean), "the miss rate is {mean}");
         }
     }

@@ -1,45 +1,53 @@
 //! The thread that gives every index its steps of calibration, at an even share of one core.
 //!
-//! A step takes about a millisecond and opens its own view, so it delays neither a search on the
+//! A step takes a few milliseconds and opens its own view, so it delays neither a search on the
 //! same core nor the reclamation of rows.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
 use std::time::{Duration, Instant};
 
+use cpu_time::ThreadTime;
 use tidegate_core::Timestamp;
 use tidegate_store::TableView;
 
-use super::progress::Urgency;
 use super::sampler::Sampler;
-use super::{Calibration, SearchClass, TableSize, is_calibrated_eagerly};
+use super::trainer::{Trainer, Urgency};
+use super::{IndexCalibration, TableSize, is_calibrated_eagerly};
 use crate::collection::CollectionIndexes;
 use crate::engine_state::EngineState;
 use crate::partial::PartialIndex;
 use crate::read::{ReadTarget, ReadView};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Steps are spaced by their wall time, which is long if the thread was descheduled or paused.
+/// Steps are spaced by their CPU time, but a fit or an exact scan must not suspend the audits for long.
 const MAX_STEP_PERIOD: Duration = Duration::from_secs(1);
 /// The share of a core for the routine steps of all indexes together.
 const ROUTINE_CPU_SHARE: f64 = 0.02;
 const UNCALIBRATED_CPU_SHARE: f64 = 1.0;
-const LOADING_CPU_SHARE: f64 = 0.05;
+/// A busy index with an imprecise model gets that share on one thread for this many cores, up to the maximum.
+const CORES_PER_SAMPLING_THREAD: usize = 3;
+const MAX_SAMPLING_THREAD_COUNT: usize = 4;
 /// The share at the full sampling rate: this much for each core, up to a maximum.
 const FULL_RATE_CPU_SHARE_PER_CORE: f64 = 0.08;
 const MAX_FULL_RATE_CPU_SHARE: f64 = 0.4;
 
 /// What a step calibrates.
 enum Target {
-    Effort(EffortTarget),
+    Model(ModelTarget),
     CodeScans(Arc<CollectionIndexes>),
 }
 
 impl Target {
-    /// Runs one step if the index can serve, and returns the share of a core for the next one.
-    fn run_step(&self, engine: &EngineState) -> Option<f64> {
+    /// Runs a step that deserves `share` if the index can serve, and returns the share of a core for the next one.
+    fn run_step(&self, engine: &EngineState, share: f64) -> Option<f64> {
         match self {
-            Self::Effort(target) => target.run_step(engine),
+            Self::Model(target) if share == UNCALIBRATED_CPU_SHARE => {
+                target.run_urgent_steps(engine)
+            }
+            Self::Model(target) => target.run_step(engine),
             Self::CodeScans(indexes) => {
                 let view = open_view(engine, indexes)?;
                 let calibration = &indexes.vectors.structure.code_scans;
@@ -54,7 +62,7 @@ impl Target {
 fn open_view(engine: &EngineState, indexes: &CollectionIndexes) -> Option<ReadView> {
     let target = ReadTarget::Search {
         collection: &indexes.name,
-        has_filter: false,
+        indexes: crate::IndexSet::VECTORS,
     };
     let view = ReadView::open(engine, target, Timestamp::ZERO).ok()?;
     std::ptr::eq(view.get_indexes()?, indexes).then_some(view)
@@ -65,20 +73,18 @@ fn find_code_scan_share(engine: &EngineState, indexes: &CollectionIndexes) -> Op
     Some(compute_share(engine, rate))
 }
 
-/// One class of searches in the vector index of a collection, or in one of its partial indexes.
-struct EffortTarget {
+/// The vector index of a collection, or one of its partial indexes.
+struct ModelTarget {
     indexes: Arc<CollectionIndexes>,
     partial: Option<Arc<PartialIndex>>,
-    class: SearchClass,
 }
 
-impl EffortTarget {
-    fn get_calibration(&self) -> &Calibration {
-        let calibration = match &self.partial {
+impl ModelTarget {
+    fn get_calibration(&self) -> &IndexCalibration {
+        match &self.partial {
             Some(partial) => &partial.calibration,
             None => &self.indexes.vectors.structure.calibration,
-        };
-        calibration.get_class(self.class)
+        }
     }
 
     /// Returns the rows in the main structure, and its change count.
@@ -87,7 +93,9 @@ impl EffortTarget {
         match &self.partial {
             Some(partial) => (partial.get_row_count(), partial.get_change_count()),
             None => (
-                (table.get_row_count()).saturating_sub(vectors.get_backlog_row_count()),
+                table
+                    .get_row_count()
+                    .saturating_sub(vectors.get_backlog_row_count()),
                 vectors.structure.get_change_count(),
             ),
         }
@@ -99,13 +107,39 @@ impl EffortTarget {
         let is_eager = self.partial.is_none() && is_calibrated_eagerly(table, options);
         let (calibration, (row_count, change_count)) =
             (self.get_calibration(), self.get_counts(table));
-        let mut progress = calibration.progress.lock();
-        let urgency =
-            progress.find_urgency(calibration, self.class, row_count, change_count, is_eager)?;
+        let mut trainer = calibration.trainer.lock();
+        trainer.is_awaited = is_eager && engine.context.is_warming_up.load(Ordering::Relaxed);
+        let urgency = trainer.find_urgency(calibration, row_count, change_count, is_eager)?;
         Some(match urgency {
             Urgency::Uncalibrated => UNCALIBRATED_CPU_SHARE,
-            Urgency::Loading => LOADING_CPU_SHARE,
             Urgency::Rate(rate) => compute_share(engine, rate),
+        })
+    }
+
+    /// Like [`Self::run_step`]. If searches pay for several threads, those run steps for one poll.
+    fn run_urgent_steps(&self, engine: &EngineState) -> Option<f64> {
+        let paid_count = self.get_calibration().trainer.lock().paid_thread_count;
+        let thread_count = paid_count
+            .min(engine.context.options.thread_count / CORES_PER_SAMPLING_THREAD)
+            .min(MAX_SAMPLING_THREAD_COUNT);
+        if thread_count <= 1 {
+            return self.run_step(engine);
+        }
+        let deadline = Instant::now() + POLL_INTERVAL;
+        let run_steps = || loop {
+            let share = self.run_step(engine);
+            if share != Some(UNCALIBRATED_CPU_SHARE) || Instant::now() >= deadline {
+                return share;
+            }
+        };
+        thread::scope(|scope| {
+            for _ in 1..thread_count {
+                // It inherits the priority. If it cannot start, the other threads take longer.
+                let _ = thread::Builder::new()
+                    .name("index-calibrate".into())
+                    .spawn_scoped(scope, run_steps);
+            }
+            run_steps()
         })
     }
 
@@ -122,16 +156,20 @@ impl EffortTarget {
             table,
             indexes,
             partial: self.partial.as_deref(),
-            class: self.class,
             row_count,
         };
         let calibration = self.get_calibration();
-        let mut progress = calibration.progress.lock();
-        let extra_recall = engine.context.options.extra_recall;
-        progress.run_step(calibration, sampler, change_count, extra_recall);
-        progress.last_step_time = Some(Instant::now());
-        drop(progress);
-        self.find_cpu_share(engine, table)
+        Trainer::sample_query(calibration, sampler, change_count);
+        // A fit can take a tenth of a second, and a view would retain expired rows meanwhile.
+        drop(view);
+        let mut trainer = calibration.trainer.lock();
+        trainer.update_model(calibration, row_count, engine.context.options.extra_recall);
+        trainer.last_step_time = Some(Instant::now());
+        drop(trainer);
+        self.find_cpu_share(
+            engine,
+            engine.store.pin_latest().find_table(&self.indexes.name)?,
+        )
     }
 }
 
@@ -161,18 +199,19 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
         let partial_indexes = &indexes.vectors.structure.partial_indexes;
         partial_indexes.drop_unused_indexes(table.get_row_count());
         let partials = partial_indexes.list_indexes().into_iter().map(Some);
-        let list_classes = |partial: Option<Arc<PartialIndex>>| {
-            SearchClass::ALL.map(|class| EffortTarget {
+        for partial in [None].into_iter().chain(partials) {
+            let target = ModelTarget {
                 indexes: Arc::clone(indexes),
-                partial: partial.clone(),
-                class,
-            })
-        };
-        for target in [None].into_iter().chain(partials).flat_map(list_classes) {
+                partial,
+            };
             let row_count = target.get_counts(table).0;
-            (target.get_calibration().progress.lock()).record_poll(row_count);
+            let calibration = target.get_calibration();
+            calibration
+                .trainer
+                .lock()
+                .record_poll(row_count, calibration.get_search_count());
             let share = target.find_cpu_share(engine, table);
-            targets.extend(share.map(|share| (Target::Effort(target), share)));
+            targets.extend(share.map(|share| (Target::Model(target), share)));
         }
         let share = find_code_scan_share(engine, indexes);
         targets.extend(share.map(|share| (Target::CodeScans(Arc::clone(indexes)), share)));
@@ -180,7 +219,7 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
     // Taking turns would keep all of many new indexes uncalibrated until the last one is done.
     targets.sort_by_cached_key(|(target, share)| {
         let target = match target {
-            Target::Effort(target) => target,
+            Target::Model(target) => target,
             Target::CodeScans(indexes) => {
                 return Some((
                     true,
@@ -188,11 +227,8 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
                 ));
             }
         };
-        // While the margin of `Top10` is wide, it raises the effort of the other classes too.
-        let has_priority = target.class == SearchClass::Top10
-            && target.partial.is_none()
-            && *share >= compute_full_rate_share(engine);
-        let last_step_time = target.get_calibration().progress.lock().last_step_time;
+        let has_priority = target.partial.is_none() && *share >= compute_full_rate_share(engine);
+        let last_step_time = target.get_calibration().trainer.lock().last_step_time;
         (*share != UNCALIBRATED_CPU_SHARE).then_some((!has_priority, last_step_time))
     });
     targets
@@ -225,13 +261,16 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
             next_poll_time = Instant::now() + POLL_INTERVAL;
         }
         let start_time = Instant::now();
-        let next_queue = (queues.iter_mut().filter(|queue| !queue.targets.is_empty()))
+        let next_queue = queues
+            .iter_mut()
+            .filter(|queue| !queue.targets.is_empty())
             .min_by_key(|queue| queue.next_step_time);
         match next_queue {
             Some(queue) if queue.next_step_time <= start_time => {
                 let (target, share) = queue.targets.pop_front().expect("the queue has a target");
-                let next_share = target.run_step(engine);
-                let period = start_time.elapsed().div_f64(share);
+                let cpu_start_time = ThreadTime::now();
+                let next_share = target.run_step(engine, share);
+                let period = cpu_start_time.elapsed().div_f64(share);
                 queue.next_step_time = start_time + period.min(MAX_STEP_PERIOD);
                 if let Some(next_share) = next_share {
                     let targets = &mut queues[get_queue_index(next_share)].targets;
@@ -244,7 +283,9 @@ pub(crate) fn run_calibrator(engine: &EngineState) {
             }
             _ => {
                 let step_time = next_queue.map_or(next_poll_time, |queue| queue.next_step_time);
-                let timeout = (step_time.min(next_poll_time)).saturating_duration_since(start_time);
+                let timeout = step_time
+                    .min(next_poll_time)
+                    .saturating_duration_since(start_time);
                 engine.context.calibrator_signal.wait_for(timeout);
             }
         }

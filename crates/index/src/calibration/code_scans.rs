@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use tidegate_kernels::ExactQuery;
 use tidegate_store::TableView;
 
-use super::SearchClass;
 use super::alarm::RecallAlarm;
 use super::queries::{QueryQueue, SampledQuery};
 use crate::attribute::AttributeReader;
@@ -52,7 +51,8 @@ impl CodeScanCalibration {
 
     /// Offers a search that has scanned the codes of all its matches as a sample.
     pub fn offer_search(&self, hits: &TopHits<'_>) {
-        (self.queries).offer_query(|| SampledQuery::from_search(SearchClass::Filtered, hits, 1.0));
+        self.queries
+            .offer_query(|| SampledQuery::from_search(hits, 1.0));
     }
 
     pub(super) fn get_last_step_time(&self) -> Option<Instant> {
@@ -88,8 +88,9 @@ impl CodeScanCalibration {
         expected.rerank(&candidates.to_list());
         let expected = expected.into_neighbors();
         let distance_bound = expected.last()?.distance;
-        let found_count =
-            (scanned.into_neighbors()).partition_point(|hit| hit.distance <= distance_bound);
+        let found_count = scanned
+            .into_neighbors()
+            .partition_point(|hit| hit.distance <= distance_bound);
         let recall = found_count as f64 / expected.len() as f64;
 
         let samples = &mut *self.samples.lock();

@@ -1,68 +1,63 @@
-//! Finds the least search effort that gives the promised recall on a collection's own data.
+//! Fits the rule that ends searches to a collection's own data, and checks the recall that it gives.
 //!
-//! A background thread continually samples queries, and measures their recall at every effort. There
-//! are two kinds of sample, and both must pass: stored rows, which exist before the first search,
-//! and recent real queries, which can come from another distribution.
+//! A background thread samples queries: [synthetic] ones made of stored rows, which exist before the
+//! first search and include the hard kinds, and recent real ones. It [traces](trace) the features and
+//! the misses of each round of their searches, and [fits](fitting) a [model] that predicts the misses.
+//! The [trainer] schedules that work, and tightens the model when real searches miss the recall.
 //!
-//! Each [`SearchClass`] has its own samples and effort. Until there are enough samples, and when a
-//! collection outgrows them, searches spend more. So does a search whose hits are more distant than
-//! those of most samples; see [`strata`].
+//! The limit on the predicted misses is lowered until each kind of sample passes by itself. It is
+//! also lower while there are few samples, and after the row count has changed. If the recall of one
+//! kind of real search falls, the *strictness* doubles: the limit is halved, quantized distances are
+//! trusted less, and the model is fitted again. At the maximum strictness, searches become exact scans.
+//! A filter or a `k` above 10 raises the strictness, by a factor that tends to 1 as the samples grow.
+//!
+//! A search runs as a *reference search*, with far more work, if there is no model or it is unlike
+//! all samples. So does one with a `k` below 10 or a score threshold, if its query is much farther
+//! from the nearest centroid than rows are.
 
 mod alarm;
 mod audit;
 pub(crate) mod calibrator;
-mod classes;
 mod code_scans;
-mod coverage;
-mod curve;
-mod ladder;
-mod progress;
-mod queries;
+pub(crate) mod fitting;
+pub(crate) mod model;
+pub(crate) mod queries;
 pub(crate) mod readiness;
+mod regression;
 mod sampler;
-mod served_recall;
-mod strata;
+pub(crate) mod synthetic;
+#[cfg(test)]
+mod tests;
+pub(crate) mod trace;
+mod trainer;
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
-use arc_swap::ArcSwap;
+use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidegate_store::TableView;
 
-pub(crate) use self::classes::{CalibrationResults, IndexCalibration, SearchClass};
 pub(crate) use self::code_scans::CodeScanCalibration;
-pub(crate) use self::coverage::Coverage;
-use self::curve::MAX_EFFORT;
-use self::progress::Progress;
-pub(crate) use self::progress::compute_reference_effort;
-use self::queries::{MAX_QUEUED_QUERIES, QueryQueue};
-pub(crate) use self::strata::StratumEfforts;
+use self::model::{SearchRule, StoppingModel};
+use self::queries::{QueryQueue, SampledQuery, SearchKind};
+use self::trainer::Trainer;
 use crate::context::EngineOptions;
+use crate::read::top_hits::TopHits;
 
+/// The mean recall that the API promises.
+const PROMISED_RECALL: f64 = 0.95;
 /// A search for fewer hits finds this many, and returns the best of them.
 pub(crate) const MIN_SAMPLED_K: usize = 10;
-/// Recall is measured for this many *prefixes* of the hits. Prefix 0 stands for all hits, and any
-/// other prefix `n` for the first `n`.
-const PREFIX_COUNT: usize = MIN_SAMPLED_K;
 /// The largest `k` of the promised recall.
-const MAX_SAMPLED_K: usize = 100;
-/// The margin until real queries have been sampled, since they can be harder than stored rows.
-const UNKNOWN_QUERIES_MARGIN: f32 = 1.5;
-/// A result no longer describes a collection that has grown by this factor.
-const MAX_GROWTH: usize = 2;
-
-/// Returns the number of hits in `prefix` for a search of `k` hits.
-fn get_prefix_length(prefix: usize, k: usize) -> usize {
-    if prefix == 0 { k } else { prefix }
-}
+pub(crate) const MAX_SAMPLED_K: usize = 100;
 
 /// How affordable an exact scan of a table is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TableSize {
     /// It is as fast as an index search.
     Small,
-    /// It is acceptable until the effort is calibrated.
+    /// It is acceptable until the index is calibrated.
     Medium,
     Large,
 }
@@ -78,101 +73,89 @@ impl TableSize {
     }
 }
 
-/// Returns whether `table` is calibrated before it is searched, and then sampled until its margin is
-/// narrow. That includes the largest medium tables, whose first few hundred scans would cost more.
+/// Returns whether `table` is calibrated before it is searched.
+/// That includes the largest medium tables, whose first few hundred scans would cost more.
 fn is_calibrated_eagerly(table: TableView<'_>, options: &EngineOptions) -> bool {
     TableSize::classify(table, options.exact_scan_bytes / 4) == TableSize::Large
 }
 
-/// What the samples say of an index.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CalibrationResult {
-    /// Infinite if only an exact scan reaches the recall.
-    pub effort: f32,
-    pub recall: f32,
-    /// The size of the index when it was sampled, or zero if it was not.
-    pub row_count: usize,
-    /// Whether the samples include enough real queries.
-    pub has_real_queries: bool,
-}
-
-impl CalibrationResult {
-    fn is_outgrown(self, row_count: usize) -> bool {
-        row_count >= self.row_count * MAX_GROWTH
-    }
-
-    /// Returns the effort for `row_count` rows, or `None` if only an exact scan reaches the recall.
-    /// Without samples, it is the highest effort.
-    fn compute_effort(self, row_count: usize) -> Option<f32> {
-        let effort = match self {
-            Self { row_count: 0, .. } => return Some(MAX_EFFORT),
-            Self {
-                has_real_queries: true,
-                ..
-            } => self.effort,
-            _ => (self.effort * UNKNOWN_QUERIES_MARGIN).max(1.0),
-        };
-        // On the hardest data, the work for a given recall is proportional to the row count. The
-        // square allows for indexes whose work has a part that the effort does not scale.
-        let growth = (row_count as f32 / self.row_count as f32).max(1.0);
-        (effort.is_finite()).then(|| (effort * growth.powi(2)).min(MAX_EFFORT))
-    }
-}
-
-/// The calibration of one class of searches in one vector index.
+/// The calibration of one vector index.
 #[derive(Default)]
-pub(crate) struct Calibration {
-    effort_bits: AtomicU32,
-    recall_bits: AtomicU32,
-    /// The result of [`served_recall::ServedRecall::get_missed_share`].
-    missed_share_bits: AtomicU32,
-    row_count: AtomicUsize,
-    has_real_queries: AtomicBool,
-    stratum_efforts: ArcSwap<StratumEfforts>,
-    /// Stops growing at [`MAX_QUEUED_QUERIES`].
+pub(crate) struct IndexCalibration {
+    model: ArcSwapOption<StoppingModel>,
+    revision: AtomicUsize,
+    /// The share of their neighbors that recent searches of each kind have missed.
+    missed_share_bits: [AtomicU32; SearchKind::ALL.len()],
     search_count: AtomicUsize,
-    queries: QueryQueue,
-    progress: Mutex<Progress>,
+    queues: [QueryQueue; SearchKind::ALL.len()],
+    trainer: Mutex<Trainer>,
 }
 
-impl Calibration {
-    pub fn get_result(&self) -> CalibrationResult {
-        CalibrationResult {
-            row_count: self.row_count.load(Ordering::Acquire),
-            has_real_queries: self.has_real_queries.load(Ordering::Relaxed),
-            effort: f32::from_bits(self.effort_bits.load(Ordering::Relaxed)),
-            recall: f32::from_bits(self.recall_bits.load(Ordering::Relaxed)),
+impl IndexCalibration {
+    pub fn get_model(&self) -> Option<Arc<StoppingModel>> {
+        self.model.load_full()
+    }
+
+    /// Returns how many models worth saving there have been since the index was created or restored.
+    pub fn get_revision(&self) -> usize {
+        self.revision.load(Ordering::Acquire)
+    }
+
+    /// Replaces the model. A routine refit is saved only along with changed rows.
+    fn publish_model(&self, model: StoppingModel, is_routine: bool) {
+        self.model.store(Some(Arc::new(model)));
+        self.revision
+            .fetch_add(usize::from(!is_routine), Ordering::Release);
+    }
+
+    /// Uses the saved `model` until new samples are as precise, or contradict it.
+    pub fn restore_model(&self, model: StoppingModel) {
+        self.trainer.lock().adopt_model(&model);
+        self.model.store(Some(Arc::new(model)));
+    }
+
+    /// Returns whether there is a model for an index of `row_count` rows.
+    pub fn is_calibrated(&self, row_count: usize) -> bool {
+        let model = self.model.load();
+        model
+            .as_ref()
+            .is_some_and(|model| !model.is_outgrown(row_count))
+    }
+
+    /// Returns the rule for searches among `row_count` rows, or `None` to scan them exactly.
+    /// `can_scan` tells whether a scan is affordable while there is no model.
+    pub fn get_rule(&self, row_count: usize, can_scan: bool) -> Option<SearchRule> {
+        match self
+            .get_model()
+            .filter(|model| !model.is_outgrown(row_count))
+        {
+            Some(model) => {
+                (!model.requires_exact_scan()).then(|| SearchRule::new(model, row_count))
+            }
+            None => (!can_scan).then_some(SearchRule::Reference { strictness: 1.0 }),
         }
     }
 
-    /// Returns the recall that the result predicts, or that of recent searches if it is lower.
-    pub fn get_recall(&self) -> Option<f32> {
-        let result = self.get_result();
-        let missed_share = f32::from_bits(self.missed_share_bits.load(Ordering::Relaxed));
-        (result.row_count > 0).then_some(result.recall.min(1.0 - missed_share))
+    /// Returns the recall of the samples of `kind`, or that of recent searches if it is lower.
+    pub fn get_recall(&self, kind: SearchKind) -> Option<f32> {
+        let bits = self.missed_share_bits[kind as usize].load(Ordering::Relaxed);
+        Some(1.0 - self.get_model()?.missed_shares[kind as usize].max(f32::from_bits(bits)))
     }
 
-    fn restore_result(&self, result: CalibrationResult) {
-        self.set_result(result);
-        if result.has_real_queries {
-            self.progress.lock().adopt_checkpoint(result.row_count);
-        }
-    }
-
-    fn set_result(&self, result: CalibrationResult) {
-        self.effort_bits
-            .store(result.effort.to_bits(), Ordering::Relaxed);
-        self.recall_bits
-            .store(result.recall.to_bits(), Ordering::Relaxed);
-        self.has_real_queries
-            .store(result.has_real_queries, Ordering::Relaxed);
-        self.row_count.store(result.row_count, Ordering::Release);
-    }
-
+    /// Counts a search. Searches pay for the samples that make later ones cheaper.
     #[inline]
-    fn record_search(&self) {
-        if self.search_count.load(Ordering::Relaxed) < MAX_QUEUED_QUERIES {
-            self.search_count.fetch_add(1, Ordering::Relaxed);
-        }
+    pub fn record_search(&self) {
+        self.search_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn get_search_count(&self) -> usize {
+        self.search_count.load(Ordering::Relaxed)
+    }
+
+    /// Offers a search as a sample. Its filter keeps `match_fraction` of the indexed rows.
+    #[inline]
+    pub fn offer_search(&self, hits: &TopHits<'_>, match_fraction: f32) {
+        let kind = SearchKind::new(hits.get_objective(), hits.criteria.k, match_fraction < 1.0);
+        self.queues[kind as usize].offer_query(|| SampledQuery::from_search(hits, match_fraction));
     }
 }

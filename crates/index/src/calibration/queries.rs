@@ -8,10 +8,12 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
-use tidegate_store::TableView;
+use tidegate_store::{Slot, TableView};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::SearchClass;
+use super::model::Objective;
+use super::synthetic::RowMask;
+use super::{MAX_SAMPLED_K, MIN_SAMPLED_K};
 use crate::read::top_hits::{Criteria, TopHits};
 
 /// The most queries that wait for the calibrator.
@@ -21,35 +23,102 @@ const MAX_HASH_COUNT: usize = 512;
 /// The most that the filters of the queue, and those of the audit, may hold besides the newest one.
 pub(super) const MAX_TOTAL_FILTER_BYTES: usize = 2 << 20;
 
-/// A search to repeat at other efforts.
-#[derive(Default)]
-pub(super) struct SampledQuery {
+/// Searches whose recall is measured together, so that rare hard ones cannot hide behind easy ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum SearchKind {
+    /// 10 hits among all rows of the index.
+    Top10,
+    /// Fewer hits, or those within a user's threshold.
+    SmallK,
+    /// More hits among all rows of the index.
+    LargeK,
+    /// 10 or more hits among some of its rows.
+    Filtered,
+    /// The hits that beat those of other shards.
+    Bounded,
+}
+
+impl SearchKind {
+    pub const ALL: [Self; 5] = [
+        Self::Top10,
+        Self::SmallK,
+        Self::LargeK,
+        Self::Filtered,
+        Self::Bounded,
+    ];
+
+    pub(super) fn new(objective: Objective, k: usize, is_filtered: bool) -> Self {
+        match objective {
+            Objective::Bounded => Self::Bounded,
+            Objective::First => Self::SmallK,
+            _ if is_filtered => Self::Filtered,
+            _ if k > MIN_SAMPLED_K => Self::LargeK,
+            Objective::Half | Objective::All => Self::Top10,
+        }
+    }
+}
+
+/// Where a sampled query comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) enum Origin {
+    /// A user's search.
+    #[default]
+    Real,
+    /// A stored row, which is left out of its hits.
+    StoredRow,
+    /// A stored row with noise.
+    NoisyRow,
+    /// Mostly noise.
+    OffTopic,
+    /// A point between several rows.
+    Mixture,
+    /// A point between an outlier and another row, whose best hit lies apart from the others.
+    IsolatedRow,
+    /// A point near a row whose neighbors are filtered out or deleted.
+    HiddenTopic,
+}
+
+/// A search to repeat under several rules.
+#[derive(Clone, Default)]
+pub(crate) struct SampledQuery {
     pub vector: Box<[f32]>,
     pub k: usize,
-    /// See [`TopHits::is_small_k`].
-    pub is_small_k: bool,
+    pub objective: Objective,
+    /// See [`TopHits::set_distance_bound`].
+    pub distance_bound: Option<f64>,
     pub filter: Option<Filter>,
-    /// The share of the rows of the index that pass `filter`.
+    pub mask: Option<RowMask>,
+    /// The share of the rows of the index that pass `filter` and `mask`.
     pub match_fraction: f32,
     /// The stored row that `vector` belongs to.
-    pub excluded_slot: Option<u32>,
-    /// The same, unless this is a real search.
-    pub held_out_slot: Option<u32>,
+    pub excluded_slot: Option<Slot>,
+    pub origin: Origin,
+    /// The rows that `vector` was made of. They can be neighbors that even a reference search misses.
+    pub source_slots: Vec<Slot>,
 }
 
 impl SampledQuery {
     /// Copies a real search.
-    pub fn from_search(class: SearchClass, hits: &TopHits<'_>, match_fraction: f32) -> Self {
+    pub fn from_search(hits: &TopHits<'_>, match_fraction: f32) -> Self {
         let criteria = hits.criteria;
         Self {
-            is_small_k: hits.is_small_k,
             vector: criteria.query.get_vector().into(),
-            k: class.get_sampled_k(criteria.k),
+            k: criteria.k.min(MAX_SAMPLED_K),
+            objective: hits.get_objective(),
+            distance_bound: hits.get_external_bound(),
             filter: criteria.filter.cloned(),
             match_fraction,
             excluded_slot: criteria.excluded_slot,
-            held_out_slot: None,
+            ..Self::default()
         }
+    }
+
+    pub fn get_kind(&self) -> SearchKind {
+        SearchKind::new(
+            self.objective,
+            self.k,
+            self.match_fraction < 1.0 || self.mask.is_some(),
+        )
     }
 
     /// Returns the criteria that repeat the search on `table`. `query` holds its vector.
@@ -178,19 +247,20 @@ impl QueryQueue {
         !state.queries.is_empty()
     }
 
+    /// Returns about how many searches there have been since a query was last taken.
+    pub fn get_surplus_count(&self) -> usize {
+        self.surplus_count.load(Ordering::Relaxed)
+    }
+
     /// Takes the newest query, which shows a change in the queries soonest.
     pub fn take_query(&self) -> Option<SampledQuery> {
+        self.surplus_count.store(0, Ordering::Relaxed);
         Some(self.state.lock().queries.pop_back()?.0)
     }
 
-    /// Accepts repeats of earlier queries, because many rows have changed since.
+    /// Accepts repeats of earlier queries, whose samples are outdated.
     pub fn forget_repeats(&self) {
         self.state.lock().hashes.clear();
-    }
-
-    /// Drops the waiting queries and accepts repeats of earlier ones, whose samples are outdated.
-    pub fn clear(&self) {
-        *self.state.lock() = State::default();
     }
 }
 

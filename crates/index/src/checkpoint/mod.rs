@@ -1,348 +1,347 @@
-//! Saves vector indexes to local files, so that a restart indexes only the rows that changed.
+//! Keeps the [image](crate::image) of each index in local files, so that a start indexes only the
+//! rows that changed.
 //!
-//! A file holds a header, the identity of the row version in each slot, and the index's own data.
-//! Loading matches those identities against the row store, so a file is usable with any older or
-//! newer state of the rows, also one that came from another replica. Losing a file costs only time.
-//!
-//! The attribute index is not saved: rebuilding it takes about as long as reading it would.
+//! An image is a header file and a directory of parts. A save writes its parts, replaces the header
+//! atomically, and then removes the parts that the header does not list. Loading matches the
+//! identity of each saved row against the row store, so losing any file costs only time.
 
 pub(crate) mod checkpointer;
+mod erasure;
+pub(crate) mod header;
+pub(crate) mod parts;
 pub(crate) mod rebuilds;
+mod schedule;
 
 use std::collections::HashSet;
-use std::io::{self, Read, Write};
+use std::mem::take;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+use std::{fs, io};
 
+use parking_lot::Mutex;
 use rayon::ThreadPool;
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tidegate_core::{CollectionId, CollectionSettings, IndexKind, RowKey, Timestamp};
-use tidegate_store::TableView;
-use tidegate_store::file::{FileFormat, FileReader, FileWriter, create_corruption_error};
+use tidegate_core::{CollectionId, Timestamp};
+use tidegate_store::file::{create_directory, sync_directory};
+use tidegate_store::{Slot, Snapshot, TableView};
 
-use crate::calibration::{
-    CalibrationResult, CalibrationResults, Coverage, SearchClass, StratumEfforts,
-};
-use crate::managed_vector_index::{ManagedVectorIndex, create_index};
+use self::erasure::Erasure;
+use self::header::{BaseRecord, Header, open_file, write_header};
+use self::parts::{ImageReader, ImageWriter};
+use self::schedule::{MIN_SAVED_ROWS, SaveSchedule, is_base_due};
+use crate::pipeline::tracked_index::DerivedIndex;
 use crate::slot_set::SlotSet;
-use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorIndex};
 
-const FORMAT: FileFormat = FileFormat {
-    magic: *b"TGVECIDX",
-    version: 2,
-};
-const EXTENSION: &str = "index";
-/// Fewer changes than this are redone faster than a file is written.
-const MIN_CHANGE_COUNT: u64 = 1_024;
-/// The time between saves of an index that keeps changing, in units of the time that a save takes.
-const BUSY_IDLE_RATIO: u32 = 50;
-/// The same for an index that has stopped changing.
-const QUIET_IDLE_RATIO: u32 = 4;
-/// The same for an index whose file is outdated.
-const OUTDATED_IDLE_RATIO: u32 = 10;
-/// A file that lacks this many changes would add about a second to a restart on 4 cores. See
-/// `journal/restart.md`.
-const OUTDATED_CHANGE_COUNT: u64 = 400_000;
-const MIN_SAVE_DURATION: Duration = Duration::from_millis(200);
-/// Identities are read and matched in chunks of this many slots.
-const CHUNK_SLOTS: usize = 1 << 16;
-const PREFETCH_GROUP_SIZE: usize = 32;
+/// The extensions of the header files.
+pub(crate) const VECTOR_EXTENSION: &str = "index";
+pub(crate) const ATTRIBUTE_EXTENSION: &str = "attributes";
+pub(crate) const TEXT_EXTENSION: &str = "text";
 
-#[derive(Serialize, Deserialize)]
-struct Header {
-    /// The applied timestamp when the save began. While a `rebuild` is pending, it does not advance.
-    timestamp: Timestamp,
-    kind: IndexKind,
-    settings: CollectionSettings,
-    /// The result of release 0.1.0, whose effort has another scale. It is ignored, and written empty.
-    unused_calibration: CalibrationResult,
-    slot_count: u32,
-    /// The files of release 0.1.0 end before this field.
-    #[serde(skip_deserializing)]
-    calibration: CalibrationResults,
-    /// Those of release 0.2.0 end before this one.
-    #[serde(skip_deserializing)]
-    stratum_efforts: [StratumEfforts; SearchClass::ALL.len()],
-}
-
-/// The coverage of each of `Header::stratum_efforts`, which follows the header. A file can end before it.
-type Coverages = [Option<Coverage>; SearchClass::ALL.len()];
-
-/// The key and commit timestamp of the row in a slot, little-endian. Zero marks an empty slot.
-type RowIdentity = [[u8; 8]; 2];
-
-/// When an index was last saved.
-#[derive(Default)]
-pub(crate) struct CheckpointSchedule {
-    saved_change_count: u64,
-    polled_change_count: u64,
-    /// The classes of searches that have a calibration result in the file.
-    saved_class_count: usize,
-    /// The change count when a purge last replaced the file.
-    purged_change_count: Option<u64>,
-    /// The end and the duration of the last attempt.
-    last_save: Option<(Instant, Duration)>,
-}
-
-impl CheckpointSchedule {
-    fn is_save_due(
-        &mut self,
-        change_count: u64,
-        row_count: usize,
-        class_count: usize,
-        is_final: bool,
-    ) -> bool {
-        let is_quiet =
-            std::mem::replace(&mut self.polled_change_count, change_count) == change_count;
-        let unsaved_count = change_count - self.saved_change_count;
-        let idle_ratio = if is_quiet {
-            QUIET_IDLE_RATIO
-        } else if unsaved_count >= OUTDATED_CHANGE_COUNT {
-            OUTDATED_IDLE_RATIO
-        } else {
-            BUSY_IDLE_RATIO
-        };
-        (unsaved_count >= MIN_CHANGE_COUNT.max(row_count as u64 / 100)
-            || class_count > self.saved_class_count)
-            && (is_final
-                || self.last_save.is_none_or(|(time, duration)| {
-                    time.elapsed() >= duration.max(MIN_SAVE_DURATION) * idle_ratio
-                }))
-    }
-}
-
-pub(crate) fn get_path(directory: &Path, id: CollectionId) -> PathBuf {
-    directory.join(format!("{id}.{EXTENSION}"))
+pub(crate) fn get_path(directory: &Path, id: CollectionId, extension: &str) -> PathBuf {
+    directory.join(format!("{id}.{extension}"))
 }
 
 fn parse_collection_id(path: &Path) -> Option<CollectionId> {
-    let stem = path.file_stem().filter(|_| {
-        [EXTENSION, rebuilds::EXTENSION]
-            .map(|name| Some(name.as_ref()))
-            .contains(&path.extension())
-    })?;
-    Some(CollectionId(Timestamp(stem.to_str()?.parse().ok()?)))
+    let number = path.file_stem()?.to_str()?.parse().ok()?;
+    Some(CollectionId(Timestamp(number)))
 }
 
-fn open_file(path: &Path) -> io::Result<(FileReader, Header)> {
-    let mut reader = FileReader::open(path, FORMAT)?;
-    let header = reader.read_frame()?.and_then(|(_, payload)| {
-        let (header, remainder) = postcard::take_from_bytes::<Header>(payload).ok()?;
-        let (mut calibration, remainder) =
-            postcard::take_from_bytes::<CalibrationResults>(remainder).unwrap_or_default();
-        let (mut stratum_efforts, coverages): ([StratumEfforts; _], Coverages) =
-            postcard::from_bytes(remainder).unwrap_or_else(|_| {
-                // No margin makes a graph's effort suffice for off-topic queries.
-                if header.kind == IndexKind::Graph {
-                    calibration = CalibrationResults::default();
-                }
-                // Any other result keeps a margin, and is sampled again at once.
-                calibration
-                    .iter_mut()
-                    .for_each(|result| result.has_real_queries = false);
-                Default::default()
-            });
-        for (efforts, coverage) in stratum_efforts.iter_mut().zip(coverages) {
-            efforts.coverage = coverage;
-        }
-        Some(Header {
-            calibration,
-            stratum_efforts,
-            ..header
-        })
-    });
-    let header = header.ok_or_else(|| create_corruption_error(path, "the header is malformed"))?;
-    Ok((reader, header))
+/// Returns when the image with the header at `path` was saved, if that is readable.
+pub(crate) fn read_timestamp(path: &Path) -> Option<Timestamp> {
+    Some(open_file(path).ok()?.1.timestamp)
 }
 
-/// Returns when each readable file in `directory` was saved.
+/// Returns when each vector index in `directory` was saved.
 pub(crate) fn read_timestamps(directory: &Path) -> io::Result<FxHashMap<CollectionId, Timestamp>> {
-    let read_timestamp = |path: PathBuf| {
-        Some((
-            parse_collection_id(&path)?,
-            open_file(&path).ok()?.1.timestamp,
-        ))
-    };
-    Ok(std::fs::read_dir(directory)?
-        .filter_map(|entry| read_timestamp(entry.ok()?.path()))
+    Ok(fs::read_dir(directory)?
+        .filter_map(|entry| Some(entry.ok()?.path()))
+        .filter(|path| path.extension() == Some(VECTOR_EXTENSION.as_ref()))
+        .filter_map(|path| Some((parse_collection_id(&path)?, read_timestamp(&path)?)))
         .collect())
 }
 
-/// Writes the index. `table` must stay pinned meanwhile, which keeps its slots from being reused.
-fn save(
-    managed: &ManagedVectorIndex,
-    table: TableView<'_>,
-    timestamp: Timestamp,
-) -> io::Result<()> {
-    let header = Header {
-        timestamp,
-        kind: managed.kind,
-        settings: table.get_collection().settings,
-        unused_calibration: CalibrationResult::default(),
-        calibration: managed.calibration.get_results(),
-        stratum_efforts: SearchClass::ALL
-            .map(|class| StratumEfforts::clone(&managed.calibration.get_stratum_efforts(class))),
-        slot_count: table.get_slot_count(),
-    };
-    let mut writer = FileWriter::create(&managed.checkpoint_path, FORMAT)?;
-    let coverages: Coverages =
-        (header.stratum_efforts.each_ref()).map(|efforts| efforts.coverage.clone());
-    writer.write_frame(&postcard::to_stdvec(&(&header, coverages)).map_err(io::Error::other)?)?;
-    let get_identity = |slot| -> RowIdentity {
-        let row = table.get_row(slot);
-        row.map_or([0; 2], |row| {
-            [RowKey::from_id(row.id).0, row.commit_timestamp.0]
-        })
-        .map(u64::to_le_bytes)
-    };
-    let mut identities = Vec::new();
-    for start in (0..header.slot_count).step_by(CHUNK_SLOTS) {
-        identities.clear();
-        identities.extend(
-            (start..header.slot_count)
-                .take(CHUNK_SLOTS)
-                .map(get_identity),
-        );
-        writer.write_all(bytemuck::cast_slice(&identities))?;
-    }
-    managed.get_index().save(&mut writer)?;
-    writer.commit().map(drop)
+/// Why an index is asked to update its image.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SaveReason {
+    /// The index is saved if it has changed enough.
+    Interval,
+    /// The index is saved if it has changed.
+    Shutdown,
+    /// No file may describe an expired row afterwards.
+    Purge,
 }
 
-/// Reads the saved index, keeping the rows that are visible in `table` and were committed through
-/// `start_timestamp`. Returns the index and its slots.
-pub(crate) fn load(
-    managed: &ManagedVectorIndex,
-    table: TableView<'_>,
-    start_timestamp: Timestamp,
-    thread_pool: &ThreadPool,
-) -> io::Result<(Box<dyn VectorIndex>, SlotSet)> {
-    let path = &managed.checkpoint_path;
-    let (mut reader, header) = open_file(path)?;
-    if (header.kind, header.settings) != (managed.kind, table.get_collection().settings) {
-        return Err(io::Error::other(format!(
-            "{} holds another kind of index",
-            path.display()
-        )));
+/// What [`ImageFiles::update`] works with.
+struct SaveRequest<'a> {
+    reason: SaveReason,
+    collection: CollectionId,
+    /// The rows in the index.
+    row_count: u64,
+    /// No row of the collection has expired after this timestamp.
+    last_expiry_timestamp: Timestamp,
+    /// The index reflects every `rebuild` request through this timestamp. `None` keeps that of the
+    /// saved image.
+    timestamp: Option<Timestamp>,
+    /// Fails with [`io::ErrorKind::Interrupted`] once the index no longer follows the collection.
+    pin_snapshot: &'a dyn Fn() -> io::Result<Snapshot>,
+}
+
+/// The files of one index, and how the index differs from them.
+pub(crate) struct ImageFiles {
+    pub header_path: PathBuf,
+    /// Whether the index has yet to load the files, which a save must not replace until then.
+    is_load_pending: AtomicBool,
+    /// The rows that were inserted since the last save began, and their number.
+    unsaved_rows: Mutex<(SlotSet, u64)>,
+    /// Held during a save.
+    saved: Mutex<SavedImage>,
+}
+
+#[derive(Default)]
+struct SavedImage {
+    /// Present if the next save may append to the files.
+    header: Option<Header>,
+    /// No row that the files describe had expired by this timestamp. `None` if that is not known.
+    live_timestamp: Option<Timestamp>,
+    /// See [`DerivedIndex::get_revision`].
+    revision: usize,
+    schedule: SaveSchedule,
+}
+
+impl ImageFiles {
+    pub fn new(header_path: PathBuf, is_load_pending: bool) -> Self {
+        Self {
+            header_path,
+            is_load_pending: is_load_pending.into(),
+            unsaved_rows: Mutex::default(),
+            saved: Mutex::default(),
+        }
     }
 
-    let find_slots = |identities: &[RowIdentity]| -> [u32; PREFETCH_GROUP_SIZE] {
-        let keys = identities
-            .iter()
-            .map(|[key, _]| RowKey(u64::from_le_bytes(*key)));
-        table.prefetch_ids(&keys.collect::<SmallVec<[_; PREFETCH_GROUP_SIZE]>>());
-        std::array::from_fn(|index| {
-            let [key, commit] = identities
-                .get(index)
-                .map_or([0; 2], |identity| identity.map(u64::from_le_bytes));
-            let is_same_version = |&slot: &u32| {
-                table
-                    .get_lifetime(slot)
-                    .is_some_and(|lifetime| lifetime.commit_timestamp.0 == commit)
+    /// Notes rows that the index has inserted.
+    pub fn record_insertion(&self, slots: &[Slot]) {
+        let (unsaved_slots, count) = &mut *self.unsaved_rows.lock();
+        unsaved_slots.insert_all(slots);
+        *count += slots.len() as u64;
+    }
+
+    /// Fills the empty `index` with the saved rows that are visible in `table` and were committed
+    /// through `start_timestamp`, and returns their slots.
+    pub fn load(
+        &self,
+        index: &(impl DerivedIndex + ?Sized),
+        table: TableView<'_>,
+        start_timestamp: Timestamp,
+        thread_pool: &ThreadPool,
+    ) -> SlotSet {
+        if !self.is_load_pending.load(Ordering::Acquire) {
+            return SlotSet::default();
+        }
+        let (collection, start_time) = (table.get_collection(), Instant::now());
+        let result = open_file(&self.header_path).and_then(|(_, mut header)| {
+            if header.settings != collection.settings {
+                return Err(io::Error::other("it has other settings"));
+            }
+            let reader = ImageReader {
+                header: &header,
+                header_path: &self.header_path,
+                table,
+                start_timestamp,
+                has_removed_rows: header.legacy_slot_count.is_some().into(),
+                lost_part_ids: Mutex::default(),
             };
-            let slot = (1..=start_timestamp.0)
-                .contains(&commit)
-                .then(|| table.find_by_key(RowKey(key)));
-            slot.flatten()
-                .filter(is_same_version)
-                .unwrap_or(REMOVED_SLOT)
-        })
-    };
-    let mut slot_map = Vec::new();
-    let mut identities = Vec::new();
-    for start in (0..header.slot_count).step_by(CHUNK_SLOTS) {
-        identities.resize(
-            CHUNK_SLOTS.min((header.slot_count - start) as usize),
-            RowIdentity::default(),
-        );
-        reader.read_exact(bytemuck::cast_slice_mut(&mut identities))?;
-        thread_pool.install(|| {
-            slot_map.par_extend(
-                identities
-                    .par_chunks(PREFETCH_GROUP_SIZE)
-                    .flat_map_iter(find_slots),
-            )
+            let slots = index.load(&reader, thread_pool)?;
+            let has_removed_rows = reader.has_removed_rows.into_inner();
+            let lost_part_ids = reader.lost_part_ids.into_inner();
+            header.part_ids.retain(|id| !lost_part_ids.contains(id));
+            let saved = &mut *self.saved.lock();
+            saved.header = header.legacy_slot_count.is_none().then_some(header);
+            saved.live_timestamp = (!has_removed_rows).then_some(table.get_timestamp());
+            saved.revision = index.get_revision();
+            Ok(slots)
         });
-    }
-    // Ids that share a key map to one slot. Which of them it holds is unknown, so it is indexed again.
-    let (mut mapped_slots, mut ambiguous_slots) = (SlotSet::default(), HashSet::new());
-    for &slot in slot_map.iter().filter(|&&slot| slot != REMOVED_SLOT) {
-        if !mapped_slots.insert(slot) {
-            ambiguous_slots.insert(slot);
+        self.is_load_pending.store(false, Ordering::Release);
+        let (collection, index) = (&collection.name, index.get_name());
+        match &result {
+            Ok(slots) => {
+                let (rows, duration) = (slots.count_slots(), start_time.elapsed());
+                tracing::info!(%collection, index, rows, ?duration, "loaded a saved index");
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => {
+                tracing::warn!(%collection, index, %error, "rebuilding the index: its checkpoint is unusable");
+            }
         }
-    }
-    for slot in slot_map
-        .iter_mut()
-        .filter(|slot| ambiguous_slots.contains(slot))
-    {
-        *slot = REMOVED_SLOT;
+        result.unwrap_or_default()
     }
 
-    let index = create_index(header.kind, header.settings);
-    let context = UpdateContext {
-        vectors: &table,
-        thread_pool: Some(thread_pool),
-    };
-    let slots = index.load(&mut reader, &slot_map, context)?;
-    if reader.read(&mut [0])? != 0 {
-        return Err(create_corruption_error(path, "data follows the index"));
+    /// Saves `index` if that is due, and returns whether it did. A purge removes an outdated image
+    /// that it does not replace, and only that can fail.
+    fn update(&self, index: &dyn DerivedIndex, request: &SaveRequest<'_>) -> io::Result<bool> {
+        let is_load_pending = self.is_load_pending.load(Ordering::Acquire);
+        let (saved, row_count) = (&mut *self.saved.lock(), request.row_count);
+        let may_save = !is_load_pending && row_count >= MIN_SAVED_ROWS;
+        let unsaved_count = self.unsaved_rows.lock().1;
+        let is_outdated = saved.header.is_none() || index.get_revision() > saved.revision;
+        let is_due = match request.reason {
+            SaveReason::Interval => {
+                let schedule = &mut saved.schedule;
+                let is_due =
+                    schedule.is_save_due(unsaved_count, row_count, is_outdated, Instant::now());
+                saved
+                    .header
+                    .take_if(|header| is_due && is_base_due(header, row_count));
+                is_due
+            }
+            SaveReason::Shutdown => is_outdated || unsaved_count > 0,
+            SaveReason::Purge => {
+                // The index can hold an expired row for much longer, for the sake of its readers.
+                if saved.live_timestamp < Some(request.last_expiry_timestamp)
+                    && let Err(error) = self.erase_rows(index, request, saved)
+                {
+                    tracing::debug!(%error, "cannot purge single parts of a saved index");
+                }
+                saved.header.is_none() && self.header_path.exists()
+            }
+        };
+        let is_saved = may_save && is_due && self.attempt_save(index, request, saved);
+        match (request.reason, &saved.header) {
+            (SaveReason::Purge, None) => self.remove_files()?,
+            (SaveReason::Purge, Some(header)) => self.retain_parts(&header.part_ids)?,
+            _ => {}
+        }
+        Ok(is_saved)
     }
-    managed
-        .calibration
-        .restore_results(header.calibration, header.stratum_efforts);
-    managed.checkpoint_schedule.lock().saved_class_count =
-        managed.calibration.count_sampled_classes();
-    Ok((index, slots))
+
+    /// Removes the expired rows from the parts that have any, or else takes the header from `saved`.
+    fn erase_rows(
+        &self,
+        index: &dyn DerivedIndex,
+        request: &SaveRequest<'_>,
+        saved: &mut SavedImage,
+    ) -> io::Result<()> {
+        let Some(header) = saved.header.take() else {
+            return Ok(());
+        };
+        let timestamp = (request.pin_snapshot)()?.get_timestamp();
+        let erasure = Erasure {
+            directory: &parts::get_directory(&self.header_path),
+            collection: request.collection,
+            pin_snapshot: request.pin_snapshot,
+        };
+        if let Some(header) = erasure.erase_rows(index, header)? {
+            write_header(&self.header_path, &header)?;
+            (saved.header, saved.live_timestamp) = (Some(header), Some(timestamp));
+        }
+        Ok(())
+    }
+
+    /// Appends to the image if `saved` has its header, and otherwise writes a base.
+    fn attempt_save(
+        &self,
+        index: &dyn DerivedIndex,
+        request: &SaveRequest<'_>,
+        saved: &mut SavedImage,
+    ) -> bool {
+        let start_time = Instant::now();
+        saved.revision = index.get_revision();
+        let result = self.save(index, request, saved);
+        saved.schedule.record_attempt(start_time, Instant::now());
+        if let Err(error) = &result {
+            if !matches!(
+                error.kind(),
+                io::ErrorKind::Interrupted | io::ErrorKind::Unsupported
+            ) {
+                tracing::warn!(%error, "could not save an index");
+            }
+            // The parts of this attempt may have filled the disk. A purge reports any that remain.
+            let part_ids = open_file(&self.header_path).map(|(_, header)| header.part_ids);
+            let _ = self.retain_parts(&part_ids.unwrap_or_default());
+        }
+        saved.header = result.ok();
+        saved.header.is_some()
+    }
+
+    fn save(
+        &self,
+        index: &dyn DerivedIndex,
+        request: &SaveRequest<'_>,
+        saved: &mut SavedImage,
+    ) -> io::Result<Header> {
+        let header = saved.header.take();
+        // The rows that are inserted from here on may be newer than the snapshot, and stay unsaved.
+        let (unsaved_slots, _) = take(&mut *self.unsaved_rows.lock());
+        let mut writer = ImageWriter {
+            unsaved_slots: header.is_some().then_some(unsaved_slots),
+            header: header.unwrap_or_default(),
+            directory: parts::get_directory(&self.header_path),
+            collection: request.collection,
+            snapshot: (request.pin_snapshot)()?,
+            pin_snapshot: request.pin_snapshot,
+        };
+        writer.header.settings = writer.get_table().get_collection().settings;
+        writer.header.timestamp = match request.timestamp {
+            Some(timestamp) => timestamp,
+            None => open_file(&self.header_path)?.1.timestamp,
+        };
+        if !writer.directory.exists() {
+            create_directory(&writer.directory)?;
+        }
+        let first_timestamp = writer.snapshot.get_timestamp();
+        index.save(&mut writer)?;
+        let mut header = writer.header;
+        header.base.later_save_count += 1;
+        if writer.unsaved_slots.is_none() {
+            header.base = BaseRecord {
+                size_bytes: header.size_bytes,
+                row_count: request.row_count,
+                later_save_count: 0,
+            };
+        }
+        write_header(&self.header_path, &header)?;
+        if writer.unsaved_slots.is_none() {
+            self.retain_parts(&header.part_ids)?;
+            saved.live_timestamp = Some(first_timestamp);
+        }
+        Ok(header)
+    }
+
+    /// Durably removes all files of parts but those of `part_ids`.
+    fn retain_parts(&self, part_ids: &[u64]) -> io::Result<()> {
+        let directory = parts::get_directory(&self.header_path);
+        let names: HashSet<_> = part_ids
+            .iter()
+            .map(|&id| parts::format_file_name(id))
+            .collect();
+        let mut is_changed = false;
+        for entry in fs::read_dir(&directory)? {
+            let entry = entry?;
+            if !names.contains(&*entry.file_name().to_string_lossy()) {
+                fs::remove_file(entry.path())?;
+                is_changed = true;
+            }
+        }
+        if is_changed {
+            sync_directory(&directory)?;
+        }
+        Ok(())
+    }
+
+    fn remove_files(&self) -> io::Result<()> {
+        remove_path(&self.header_path)?;
+        remove_path(&parts::get_directory(&self.header_path))
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_outdated_file_is_replaced_sooner_but_not_continuously() {
-        let is_due = |change_count, idle_ratio| {
-            let duration = Duration::from_secs(2);
-            let mut schedule = CheckpointSchedule {
-                last_save: Some((Instant::now() - duration * idle_ratio, duration)),
-                ..CheckpointSchedule::default()
-            };
-            schedule.is_save_due(change_count, 3_000_000, 0, false)
-        };
-        assert!(is_due(OUTDATED_CHANGE_COUNT, OUTDATED_IDLE_RATIO));
-        assert!(!is_due(OUTDATED_CHANGE_COUNT - 1, OUTDATED_IDLE_RATIO));
-        assert!(!is_due(10 * OUTDATED_CHANGE_COUNT, 1));
-    }
-
-    #[test]
-    fn a_graph_file_without_stratum_efforts_is_uncalibrated() {
-        let directory = tempfile::tempdir().unwrap();
-        for (kind, expected) in [(IndexKind::Partitioned, 1_000), (IndexKind::Graph, 0)] {
-            let result = CalibrationResult {
-                effort: 1.0,
-                recall: 0.96,
-                row_count: 1_000,
-                has_real_queries: true,
-            };
-            let settings = CollectionSettings {
-                dimension: 8,
-                metric: tidegate_core::Metric::Dot,
-            };
-            // The header of release 0.2.0.
-            let header = (Timestamp::ZERO, kind, settings, result, 0_u32, [result; 3]);
-            let path = directory.path().join(kind.as_str());
-            let mut writer = FileWriter::create(&path, FORMAT).unwrap();
-            writer
-                .write_frame(&postcard::to_stdvec(&header).unwrap())
-                .unwrap();
-            writer.commit().unwrap();
-            assert_eq!(
-                open_file(&path).unwrap().1.calibration[0].row_count,
-                expected
-            );
-        }
+/// Durably removes the file or the directory at `path`, if there is one.
+fn remove_path(path: &Path) -> io::Result<()> {
+    let result = match path.is_dir() {
+        true => fs::remove_dir_all(path),
+        false => fs::remove_file(path),
+    };
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| sync_directory(path.parent().unwrap_or(path))),
     }
 }

@@ -28,7 +28,7 @@ impl PendingRebuilds {
     }
 
     fn get_marker_path(&self, id: CollectionId) -> PathBuf {
-        super::get_path(&self.directory, id).with_extension(EXTENSION)
+        super::get_path(&self.directory, id, EXTENSION)
     }
 
     /// Returns the kind of the collection's saved index, if it is from before its last request.
@@ -38,7 +38,8 @@ impl PendingRebuilds {
         id: CollectionId,
         rebuild_timestamp: Option<Timestamp>,
     ) -> Option<IndexKind> {
-        let (_, header) = super::open_file(&super::get_path(&self.directory, id)).ok()?;
+        let path = super::get_path(&self.directory, id, super::VECTOR_EXTENSION);
+        let (_, header) = super::open_file(&path).ok()?;
         (Some(header.timestamp) < rebuild_timestamp || self.get_marker_path(id).exists())
             .then_some(header.kind)
     }

@@ -1,18 +1,20 @@
 //! Tests that every kind of [`VectorIndex`](crate::vector_index::VectorIndex) must pass.
 
 pub mod fixture;
+mod image;
 
-use std::io;
+pub(crate) use self::image::MemoryImage;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rand::prelude::*;
 use tidegate_core::Metric;
+use tidegate_store::Slot;
 
 use self::fixture::{
     Fixture, TestedIndex, add_noise, generate_centers, generate_data, scale_vector,
 };
 use crate::slot_set::SlotSet;
-use crate::vector_index::{REMOVED_SLOT, UpdateContext, VectorSource};
+use crate::vector_index::{UpdateContext, VectorSource};
 
 /// Defines a `#[test]` for each function of this module, for the index type `$index`.
 macro_rules! define_conformance_tests {
@@ -24,15 +26,15 @@ macro_rules! define_conformance_tests {
             l2_handles_clusters_far_from_the_origin_and_each_other,
             handles_many_tight_clusters,
             off_topic_queries_reach_the_recall_among_near_duplicates,
-            queries_between_two_topics_reach_the_recall_at_the_lowest_effort,
+            queries_between_two_topics_reach_the_recall,
             identical_vectors_neither_trap_searches_nor_get_lost,
-            every_row_is_found_by_its_own_vector_at_the_lowest_effort,
+            every_row_is_found_by_its_own_vector_in_the_first_round,
             searches_past_the_1000_nearest_rows_when_they_are_invisible_or_removed,
             recall_holds_under_selective_filters,
             recall_and_memory_hold_under_churn,
             can_be_emptied_and_refilled,
             searches_and_saves_work_during_parallel_updates,
-            loads_into_other_slots_and_rejects_truncated_input,
+            loads_into_other_slots,
         );
     };
     ($index:ty, $($name:ident,)+) => {$(
@@ -58,7 +60,7 @@ pub fn reaches_recall_under_every_metric_and_dimension<I: TestedIndex>() {
     }
 }
 
-pub fn queries_between_two_topics_reach_the_recall_at_the_lowest_effort<I: TestedIndex>() {
+pub fn queries_between_two_topics_reach_the_recall<I: TestedIndex>() {
     let mut rng = StdRng::seed_from_u64(9);
     let mut add_noise = |center: &[f32], noise: f32| {
         Vec::from_iter(
@@ -75,7 +77,7 @@ pub fn queries_between_two_topics_reach_the_recall_at_the_lowest_effort<I: Teste
     });
     for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
         let fixture = Fixture::<I>::build(metric, rows.clone());
-        let recall = fixture.measure_recall_at_effort(&queries, 0.125);
+        let recall = fixture.measure_recall(&queries);
         assert!(recall >= 0.95, "recall under {metric:?} is {recall}");
     }
 }
@@ -90,14 +92,14 @@ pub fn dot_handles_norms_over_eight_orders_of_magnitude<I: TestedIndex>() {
     fixture.assert_recall(&queries);
 
     // Short vectors must be reachable too, once the long ones are gone.
-    let is_long = |slot: &u32| {
+    let is_long = |slot: &Slot| {
         fixture
             .vectors
-            .get_vector(*slot)
+            .read_vector(*slot)
             .iter()
             .any(|value| value.abs() > 0.1)
     };
-    let long_slots: Vec<u32> = fixture.visible.iter().filter(is_long).collect();
+    let long_slots: Vec<Slot> = fixture.visible.iter().filter(is_long).collect();
     fixture.remove(&long_slots);
     fixture.assert_recall(&queries);
 }
@@ -130,14 +132,13 @@ pub fn off_topic_queries_reach_the_recall_among_near_duplicates<I: TestedIndex>(
     let rng = &mut StdRng::seed_from_u64(3);
     // In the partitioned index, a small group also has entries in the lists of other groups, and a
     // large one has far more rows than a search keeps as candidates.
-    for (dimension, group_count, effort) in [(128, 8, 1.0), (384, 2, 2.0)] {
+    for (dimension, group_count) in [(128, 8), (384, 2)] {
         let centers = generate_centers(rng, dimension, group_count);
         let rows =
             Vec::from_iter((0..6000).map(|row| add_noise(rng, &centers[row % group_count], 0.001)));
         let queries = generate_centers(rng, dimension, 50);
         for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
-            let recall = Fixture::<I>::build(metric, rows.clone())
-                .measure_recall_at_effort(&queries, effort);
+            let recall = Fixture::<I>::build(metric, rows.clone()).measure_recall(&queries);
             assert!(
                 recall >= 0.95,
                 "recall under {metric:?} at dimension {dimension} is {recall}"
@@ -152,23 +153,23 @@ pub fn identical_vectors_neither_trap_searches_nor_get_lost<I: TestedIndex>() {
     rows[..1000].fill(copy.clone());
     let mut fixture = Fixture::<I>::build(Metric::Cosine, rows);
     for removed in [0..0, 0..1, 1..500] {
-        fixture.remove(&removed.collect::<Vec<_>>());
+        fixture.remove(&list_slots(removed));
         fixture.assert_recall(&queries);
         fixture.assert_structure();
         for slot in [500, 777, 999] {
-            let hits = fixture.search(&copy, 1.0, Some(&SlotSet::from_iter([slot])));
-            assert_eq!(hits[0].1, slot);
+            let hits = fixture.search(&copy, Some(1.0), Some(&SlotSet::from_iter([Slot(slot)])));
+            assert_eq!(hits[0].1, Slot(slot));
         }
     }
 }
 
-pub fn every_row_is_found_by_its_own_vector_at_the_lowest_effort<I: TestedIndex>() {
+pub fn every_row_is_found_by_its_own_vector_in_the_first_round<I: TestedIndex>() {
     for metric in [Metric::Cosine, Metric::L2] {
         let (rows, _) = generate_data(64, 5000, |_, vector| scale_vector(vector, 3.0));
         let fixture = Fixture::<I>::build(metric, rows);
         for slot in fixture.visible.iter() {
             assert_eq!(
-                fixture.search(fixture.vectors.get_vector(slot), 0.125, None)[0].1,
+                fixture.search(&fixture.vectors.read_vector(slot), Some(1.0), None)[0].1,
                 slot
             );
         }
@@ -191,7 +192,7 @@ pub fn recall_holds_under_selective_filters<I: TestedIndex>() {
     let (rows, queries) = generate_data(32, 5000, |_, _| {});
     let mut fixture = Fixture::<I>::build(Metric::Cosine, rows);
     for stride in [2, 10, 100] {
-        fixture.visible = (0..5000).step_by(stride).collect();
+        fixture.visible = (0..5000).step_by(stride).map(Slot).collect();
         fixture.assert_recall(&queries);
     }
 }
@@ -204,10 +205,12 @@ pub fn recall_and_memory_hold_under_churn<I: TestedIndex>() {
     let memory_bytes = fixture.index.get_memory_bytes();
     let mut rng = StdRng::seed_from_u64(3);
     for vectors in replacements.chunks(100) {
-        let slots = (0..ROW_COUNT as u32).choose_multiple(&mut rng, vectors.len());
+        let slots = (0..ROW_COUNT as u32)
+            .map(Slot)
+            .choose_multiple(&mut rng, vectors.len());
         fixture.remove(&slots);
         for (&slot, vector) in slots.iter().zip(vectors) {
-            fixture.vectors.0[slot as usize].clone_from(vector);
+            fixture.vectors.0[slot.to_index()].clone_from(vector);
         }
         fixture.insert(&slots);
     }
@@ -223,12 +226,12 @@ pub fn recall_and_memory_hold_under_churn<I: TestedIndex>() {
 pub fn can_be_emptied_and_refilled<I: TestedIndex>() {
     let (rows, queries) = generate_data(16, 2000, |_, _| {});
     let mut fixture = Fixture::<I>::build(Metric::L2, rows);
-    let slots: Vec<u32> = fixture.visible.iter().collect();
+    let slots: Vec<Slot> = fixture.visible.iter().collect();
     fixture.remove(&slots[50..]);
     fixture.assert_recall(&queries);
     fixture.remove(&slots[..50]);
     fixture.assert_structure();
-    assert_eq!(fixture.search(&queries[0], 1.0, None), []);
+    assert_eq!(fixture.search(&queries[0], Some(1.0), None), []);
     fixture.insert(&slots[1000..]);
     fixture.assert_recall(&queries);
     fixture.assert_structure();
@@ -241,7 +244,8 @@ pub fn searches_and_saves_work_during_parallel_updates<I: TestedIndex>() {
         .num_threads(4)
         .build()
         .unwrap();
-    let (stable, changing): (Vec<u32>, Vec<u32>) = (0..5000).partition(|slot| slot % 2 == 0);
+    let (stable, changing): (Vec<Slot>, Vec<Slot>) =
+        (0..5000).map(Slot).partition(|slot| slot.0 % 2 == 0);
     fixture.visible.extend(stable.iter().copied());
     let context = UpdateContext {
         vectors: &fixture.vectors,
@@ -250,7 +254,7 @@ pub fn searches_and_saves_work_during_parallel_updates<I: TestedIndex>() {
     fixture.index.insert(&stable, context);
 
     let is_done = AtomicBool::new(false);
-    let mut saved = Vec::new();
+    let mut image = MemoryImage::default();
     std::thread::scope(|scope| {
         scope.spawn(|| {
             for _ in 0..3 {
@@ -259,48 +263,50 @@ pub fn searches_and_saves_work_during_parallel_updates<I: TestedIndex>() {
             }
             is_done.store(true, Ordering::Release);
         });
-        while saved.is_empty() || !is_done.load(Ordering::Acquire) {
-            saved.clear();
-            fixture.index.save(&mut saved).unwrap();
+        let mut is_last = false;
+        while !is_last {
+            is_last = is_done.load(Ordering::Acquire);
+            image.save_changes(&fixture.index, &changing);
             fixture.assert_recall(&queries);
         }
     });
     fixture.assert_structure();
 
-    let slot_map: Vec<u32> = (0..5000)
-        .map(|slot| if slot % 2 == 0 { slot } else { REMOVED_SLOT })
+    let slot_map: Vec<Slot> = (0..5000)
+        .map(|slot| {
+            if slot % 2 == 0 {
+                Slot(slot)
+            } else {
+                Slot::NONE
+            }
+        })
         .collect();
     fixture.index = I::create(32, Metric::Cosine);
-    let loaded = fixture
-        .index
-        .load(&mut &saved[..], &slot_map, fixture.get_context())
+    let loaded = image
+        .load_index(&fixture.index, &slot_map, &fixture.vectors)
         .unwrap();
     assert!(loaded.iter().eq(stable));
     fixture.assert_recall(&queries);
     fixture.assert_structure();
 }
 
-pub fn loads_into_other_slots_and_rejects_truncated_input<I: TestedIndex>() {
+pub fn loads_into_other_slots<I: TestedIndex>() {
     let (mut rows, queries) = generate_data(32, 3000, |_, _| {});
     rows[..100].fill(queries[0].clone());
-    let mut saved = Vec::new();
-    Fixture::<I>::build(Metric::L2, rows.clone())
-        .index
-        .save(&mut saved)
-        .unwrap();
+    let image = MemoryImage::from_index(&Fixture::<I>::build(Metric::L2, rows.clone()).index);
 
     rows.reverse();
     let mut fixture = Fixture::<I>::new(Metric::L2, rows);
-    let slot_map: Vec<u32> = (0..3000).rev().collect();
-    fixture.visible = fixture
-        .index
-        .load(&mut &saved[..], &slot_map, fixture.get_context())
+    let slot_map: Vec<Slot> = list_slots((0..3000).rev());
+    fixture.visible = image
+        .load_index(&fixture.index, &slot_map, &fixture.vectors)
         .unwrap();
     assert_eq!(fixture.visible.count_slots(), 3000);
     fixture.assert_recall(&queries);
     fixture.assert_structure();
+}
 
-    let mut truncated = &saved[..saved.len() - 4];
-    let result = I::create(32, Metric::L2).load(&mut truncated, &slot_map, fixture.get_context());
-    assert_eq!(result.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+/// Returns the slots that have `numbers`.
+pub(crate) fn list_slots(numbers: impl IntoIterator<Item = u32>) -> Vec<Slot> {
+    numbers.into_iter().map(Slot).collect()
 }

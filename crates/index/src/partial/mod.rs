@@ -10,7 +10,6 @@
 //! and watermark. It is not saved.
 
 mod demand;
-mod subset;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -21,16 +20,19 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidegate_core::{IndexKind, Timestamp};
 use tidegate_filter::Filter;
-use tidegate_store::TableView;
+use tidegate_store::{Slot, TableView};
 
 use self::demand::{Demand, compute_shape};
-use self::subset::SubsetIndex;
 use crate::attribute::{AttributeIndex, AttributeReader, ManagedAttributeIndex, Selection};
-use crate::calibration::{IndexCalibration, SearchClass};
+use crate::calibration::IndexCalibration;
+use crate::calibration::model::SearchRule;
 use crate::managed_vector_index::create_index;
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::read::top_hits::is_match;
 use crate::slot_set::SlotSet;
+use crate::stopping::StoppingRule;
+use crate::subset_index::SubsetIndex;
+use crate::vector_index::UpdateContext;
 use crate::vector_index::{IndexQuery, Reranker};
 
 /// Fewer matching rows are scanned as fast as an index is searched.
@@ -44,7 +46,7 @@ const MAX_INDEX_COUNT: usize = 512;
 /// The rows that one maintenance step adds to an index that is being built.
 const BUILD_STEP_ROWS: usize = 1_024;
 /// An index is reviewed at this interval, and kept if it served one search for this many changes.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(60);
+const UPDATE_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_CHANGES_PER_SEARCH: u64 = 100;
 
 /// The index of the rows that pass one filter.
@@ -59,7 +61,7 @@ pub(crate) struct PartialIndex {
     search_count: AtomicU64,
     change_count: AtomicU64,
     /// The time of the last review, and the change count then.
-    last_review: Mutex<(Instant, u64)>,
+    last_update: Mutex<(Instant, u64)>,
 }
 
 impl PartialIndex {
@@ -71,24 +73,27 @@ impl PartialIndex {
         self.change_count.load(Ordering::Relaxed)
     }
 
-    /// Returns the calibrated effort, if there is one that reaches the recall. An uncalibrated search
+    /// Returns the fitted rule, if there is one that reaches the recall. An uncalibrated search
     /// would cost more than one without this index.
-    pub fn get_effort(&self, class: SearchClass) -> Option<f32> {
-        self.calibration
-            .get_effort(class, self.get_row_count(), true)
+    pub fn get_rule(&self) -> Option<SearchRule> {
+        self.calibration.get_rule(self.get_row_count(), true)
     }
 
-    /// Returns whether the index serves any class of searches.
     pub fn is_serving(&self) -> bool {
-        (SearchClass::ALL.into_iter()).any(|class| self.get_effort(class).is_some())
+        self.get_rule().is_some()
     }
 
     pub fn record_search(&self) {
         self.search_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    pub fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
-        self.subset.search(query, reranker);
+    pub fn search(
+        &self,
+        query: &IndexQuery<'_>,
+        rule: &mut dyn StoppingRule,
+        reranker: &mut dyn Reranker,
+    ) {
+        self.subset.search(query, rule, reranker);
     }
 
     pub fn compute_distance_factor(&self, vector: &[f32]) -> f64 {
@@ -99,12 +104,12 @@ impl PartialIndex {
     /// few searches may never be calibrated.
     fn is_pending(&self) -> bool {
         !self.is_built.load(Ordering::Acquire)
-            || !self.is_serving() && self.creation_time.elapsed() < REVIEW_INTERVAL
+            || !self.is_serving() && self.creation_time.elapsed() < UPDATE_INTERVAL
     }
 
     fn is_worth_keeping(&self, now: Instant) -> bool {
-        let (time, change_count) = &mut *self.last_review.lock();
-        if now - *time < REVIEW_INTERVAL {
+        let (time, change_count) = &mut *self.last_update.lock();
+        if now - *time < UPDATE_INTERVAL {
             return true;
         }
         *time = now;
@@ -130,7 +135,7 @@ pub(crate) struct PartialIndexes {
     demand: Mutex<Demand>,
     requests: Mutex<Vec<Request>>,
     /// The index being built, and the slots that it has yet to examine.
-    build: Mutex<Option<(Arc<PartialIndex>, std::vec::IntoIter<u32>)>>,
+    build: Mutex<Option<(Arc<PartialIndex>, std::vec::IntoIter<Slot>)>>,
 }
 
 impl PartialIndexes {
@@ -148,7 +153,9 @@ impl PartialIndexes {
     /// comparisons. A search must copy the tail first.
     pub fn list_similar_indexes(&self, filter: &Filter) -> Vec<Arc<PartialIndex>> {
         let shape = compute_shape(filter);
-        (self.indexes.load().values())
+        self.indexes
+            .load()
+            .values()
             .filter(|index| index.shape == shape && index.is_built.load(Ordering::Acquire))
             .cloned()
             .collect()
@@ -191,12 +198,17 @@ impl PartialIndexes {
         }
         // An index of the same shape may serve this filter too, so it is built and calibrated first.
         let shape = compute_shape(filter);
-        let is_building =
-            (self.indexes.load().values()).any(|index| index.shape == shape && index.is_pending());
+        let is_building = self
+            .indexes
+            .load()
+            .values()
+            .any(|index| index.shape == shape && index.is_pending());
         let mut requests = self.requests.lock();
         let is_new = !is_building
             && requests.len() < MAX_INDEX_COUNT
-            && !(requests.iter()).any(|request| compute_shape(&request.filter) == shape);
+            && !requests
+                .iter()
+                .any(|request| compute_shape(&request.filter) == shape);
         if is_new {
             requests.push(Request {
                 filter: Arc::new(filter.clone()),
@@ -227,21 +239,25 @@ impl PartialIndexes {
         }
     }
 
-    pub fn insert(&self, slots: &[u32], table: TableView<'_>) {
-        self.distribute_rows(slots, table, |subset, slots| subset.insert(slots, &table));
+    pub fn insert(&self, slots: &[Slot], table: TableView<'_>) {
+        self.distribute_rows(slots, table, |subset, slots| {
+            subset.insert(slots, UpdateContext::new(&table))
+        });
     }
 
-    pub fn remove(&self, slots: &[u32], table: TableView<'_>) {
-        self.distribute_rows(slots, table, |subset, slots| subset.remove(slots, &table));
+    pub fn remove(&self, slots: &[Slot], table: TableView<'_>) {
+        self.distribute_rows(slots, table, |subset, slots| {
+            subset.remove(slots, UpdateContext::new(&table))
+        });
     }
 
     /// Passes each index the slots that match its filter. A temporary attribute index of the batch
     /// finds them, so the cost for each row does not grow with the number of filters.
     fn distribute_rows(
         &self,
-        slots: &[u32],
+        slots: &[Slot],
         table: TableView<'_>,
-        update: impl Fn(&SubsetIndex, &[u32]),
+        update: impl Fn(&SubsetIndex, &[Slot]),
     ) {
         let indexes = self.indexes.load();
         if indexes.is_empty() {
@@ -250,7 +266,7 @@ impl PartialIndexes {
         let batch_index = AttributeIndex::default();
         let rows = table
             .read_rows(slots.iter().copied())
-            .map(|(slot, row)| (slot, row.attributes));
+            .map(|(slot, row)| (slot, row.attributes.get_elided()));
         batch_index.insert(batch_index.build_batch(rows), (Timestamp::ZERO, 0));
         let batch_index = batch_index.get_snapshot();
         let mut matching_slots = Vec::new();
@@ -284,16 +300,17 @@ impl PartialIndexes {
         let indexes = self.indexes.load();
         build.take_if(|(index, _)| !indexes.contains_key(&index.filter));
         if let Some((index, candidates)) = &mut *build {
-            let slots: Vec<u32> = candidates
+            let slots: Vec<Slot> = candidates
                 .take(BUILD_STEP_ROWS)
                 .filter(|&slot| indexed_slots.contains(slot))
                 .collect();
             let rows = table
                 .read_rows(slots.into_iter())
-                .filter(|(_, row)| index.filter.matches(row.attributes));
-            index
-                .subset
-                .insert(&rows.map(|(slot, _)| slot).collect::<Vec<_>>(), &table);
+                .filter(|(_, row)| row.attributes.matches(&index.filter));
+            index.subset.insert(
+                &rows.map(|(slot, _)| slot).collect::<Vec<_>>(),
+                UpdateContext::new(&table),
+            );
             index.is_maintenance_due.store(true, Ordering::Relaxed);
             if candidates.len() == 0 {
                 index.is_built.store(true, Ordering::Release);
@@ -305,7 +322,7 @@ impl PartialIndexes {
             .values()
             .filter(|index| index.is_maintenance_due.load(Ordering::Relaxed))
         {
-            let is_due = index.subset.maintain(&table);
+            let is_due = index.subset.maintain(UpdateContext::new(&table));
             index.is_maintenance_due.store(is_due, Ordering::Relaxed);
             is_more_due |= is_due;
         }
@@ -316,14 +333,16 @@ impl PartialIndexes {
     fn start_build(
         &self,
         table: TableView<'_>,
-    ) -> Option<(Arc<PartialIndex>, std::vec::IntoIter<u32>)> {
+    ) -> Option<(Arc<PartialIndex>, std::vec::IntoIter<Slot>)> {
         let Request {
             filter,
             match_count,
             attributes,
         } = self.requests.lock().pop()?;
         let indexes = self.indexes.load();
-        if indexes.len() >= MAX_INDEX_COUNT
+        // An attribute index that has been replaced since the request lacks the later rows.
+        if attributes.structure.is_rebuild_due()
+            || indexes.len() >= MAX_INDEX_COUNT
             || indexes.contains_key(&filter)
             || count_rows(&indexes) + match_count > get_row_budget(table.get_row_count())
         {
@@ -345,7 +364,7 @@ impl PartialIndexes {
             is_maintenance_due: AtomicBool::new(false),
             search_count: AtomicU64::new(0),
             change_count: AtomicU64::new(0),
-            last_review: Mutex::new((Instant::now(), 0)),
+            last_update: Mutex::new((Instant::now(), 0)),
         });
         self.indexes.rcu(|indexes| {
             let mut indexes = IndexMap::clone(indexes);

@@ -8,8 +8,11 @@ use tidegate_kernels::get_segment_end;
 /// No run crosses a segment boundary of a [`tidegate_kernels::SegmentedArray`].
 #[derive(Default)]
 pub(super) struct BlockAllocator {
-    /// One past the last block that was ever allocated.
+    /// One past the last block that is allocated or in a free run.
     end: u32,
+    free_count: u32,
+    /// If present, any run below it is preferred to a better fit.
+    pub preferred_end: Option<u32>,
     /// The length of each free run by its first block.
     lengths: BTreeMap<u32, u32>,
     /// The same runs as pairs of length and first block.
@@ -21,8 +24,38 @@ fn is_within_segment(blocks: Range<u32>) -> bool {
 }
 
 impl BlockAllocator {
+    pub fn get_end(&self) -> u32 {
+        self.end
+    }
+
+    pub fn get_used_count(&self) -> u32 {
+        self.end - self.free_count
+    }
+
+    /// Forgets the free runs after the last allocated block, and returns one past that block.
+    pub fn truncate(&mut self) -> u32 {
+        while let Some((&start, &length)) = self.lengths.last_key_value()
+            && start + length == self.end
+        {
+            self.remove_run(start, length);
+            self.end = start;
+        }
+        self.end
+    }
+
+    /// Returns the length and the start of the best free run for `block_count` blocks.
+    fn find_run(&self, block_count: u32) -> Option<(u32, u32)> {
+        let find_shortest = |length| self.runs_by_length.range((length, 0)..).next().copied();
+        let best_fit = find_shortest(block_count);
+        let Some(end) = self.preferred_end else {
+            return best_fit;
+        };
+        let lowest_runs = std::iter::successors(best_fit, |run| find_shortest(run.0 + 1));
+        lowest_runs.min_by_key(|run| end.max(run.1 + block_count))
+    }
+
     pub fn allocate_run(&mut self, block_count: u32) -> Range<u32> {
-        if let Some(&(length, start)) = self.runs_by_length.range((block_count, 0)..).next() {
+        if let Some((length, start)) = self.find_run(block_count) {
             self.remove_run(start, length);
             self.insert_run(start + block_count..start + length);
             return start..start + block_count;
@@ -55,6 +88,7 @@ impl BlockAllocator {
 
     fn insert_run(&mut self, blocks: Range<u32>) {
         if !blocks.is_empty() {
+            self.free_count += blocks.len() as u32;
             self.lengths.insert(blocks.start, blocks.len() as u32);
             self.runs_by_length
                 .insert((blocks.len() as u32, blocks.start));
@@ -62,6 +96,7 @@ impl BlockAllocator {
     }
 
     fn remove_run(&mut self, start: u32, length: u32) {
+        self.free_count -= length;
         self.lengths.remove(&start);
         self.runs_by_length.remove(&(length, start));
     }

@@ -1,6 +1,9 @@
 //! Dividing the vectors of an overfull list by recursive 2-means.
 
-use tidegate_kernels::{compute_dot, compute_squared_l2, run_vectorized};
+use rayon::ThreadPool;
+use tidegate_kernels::{compute_dot, compute_squared_l2, round_to_int8, run_vectorized};
+
+use super::parallel::fill_chunks;
 
 const MAX_ITERATIONS: usize = 6;
 const POWER_ITERATIONS: usize = 3;
@@ -8,6 +11,9 @@ const POWER_ITERATIONS: usize = 3;
 /// The smaller side of a division gets at least this fraction of the vectors, which keeps it above
 /// the size at which a list is merged.
 const MIN_SIDE_FRACTION: f32 = 0.38;
+
+/// A centroid is rounded if every squared residual is at least this many times the squared error.
+const MIN_RESIDUAL_TO_ERROR_RATIO: f32 = 16.0;
 
 /// Contiguous vectors, addressed by index.
 #[derive(Clone, Copy)]
@@ -53,6 +59,20 @@ impl<'a> Vectors<'a> {
         mean
     }
 
+    /// Rounds `centroid` to int8, which takes a fifth of the memory, unless it has several `members`
+    /// and any is so near to it that the error would matter.
+    pub(super) fn round_centroid(self, members: &[usize], centroid: Vec<f32>) -> Vec<f32> {
+        let rounded = round_to_int8(&centroid);
+        let min_distance = MIN_RESIDUAL_TO_ERROR_RATIO * compute_squared_l2(&centroid, &rounded);
+        let is_distant =
+            |&member: &usize| compute_squared_l2(self.get_vector(member), &centroid) > min_distance;
+        if members.len() == 1 || members.iter().all(is_distant) {
+            rounded
+        } else {
+            centroid
+        }
+    }
+
     /// Returns clusters of at most `max_size` indexes that cover all vectors.
     pub fn divide(self, max_size: usize) -> Vec<Vec<usize>> {
         let mut pending = vec![(0..self.values.len() / self.dimension).collect::<Vec<_>>()];
@@ -67,6 +87,26 @@ impl<'a> Vectors<'a> {
             }
         }
         clusters
+    }
+
+    /// Bisects up to `max_count` of the largest `clusters`, which must have at least two members.
+    pub(super) fn bisect_largest(
+        self,
+        clusters: &mut Vec<Vec<usize>>,
+        max_count: usize,
+        thread_pool: Option<&ThreadPool>,
+    ) {
+        clusters.sort_unstable_by_key(Vec::len);
+        let half_size = clusters.last().map_or(0, Vec::len) / 2;
+        let start = clusters.partition_point(|members| members.len() <= half_size);
+        let largest = clusters.drain(start.max(clusters.len().saturating_sub(max_count))..);
+        let mut pairs = Vec::from_iter(largest.map(|members| [members, Vec::new()]));
+        fill_chunks(thread_pool, &mut pairs, 1, |_, chunk| {
+            let [members, second_half] = &mut chunk[0];
+            let boundary = self.bisect(members);
+            *second_half = members.split_off(boundary);
+        });
+        clusters.extend(pairs.into_flattened());
     }
 
     /// Reorders `members` into two clusters and returns the index at which the second begins.

@@ -5,6 +5,7 @@
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use tidegate_store::Slot;
 
 use super::exact_matches::VectorHash;
 use super::layer::Location;
@@ -53,7 +54,7 @@ impl CopySets {
             let members = &sets[(item - COPY_SET_FLAG) as usize];
             let members = &members[..end.min(members.len())];
             end = members.len().saturating_sub(MEMBER_BATCH_LENGTH);
-            members[end..].clone_into(&mut slots);
+            Slot::from_numbers(&members[end..]).clone_into(&mut slots);
             drop(sets);
             distance = distance.or_else(|| {
                 slots
@@ -78,7 +79,9 @@ impl CopyState {
     /// Returns the item that the entries of `slot` hold.
     #[inline]
     pub fn get_item(&self, slot: u32) -> u32 {
-        (self.memberships.get(&slot)).map_or(slot, |&(set, _)| COPY_SET_FLAG + set)
+        self.memberships
+            .get(&slot)
+            .map_or(slot, |&(set, _)| COPY_SET_FLAG + set)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -90,25 +93,33 @@ impl Writer<'_> {
     /// Records the hashes of new rows, and adds each row that equals an earlier one to its copy set.
     pub fn register_rows(&mut self, hashes: &[(u32, VectorHash)]) {
         let vectors = self.context.vectors;
-        let is_equal = |left, right| vectors.get_vector(left) == vectors.get_vector(right);
+        let is_equal =
+            |left, right| vectors.read_vector(Slot(left)) == vectors.read_vector(Slot(right));
         let copies =
-            (self.state.slot_hashes).insert_distinct(&self.tree.exact_matches, hashes, is_equal);
+            self.state
+                .slot_hashes
+                .insert_distinct(&self.tree.exact_matches, hashes, is_equal);
         for (slot, owner) in copies {
-            let (mut sets, state) = (self.tree.copy_sets.0.write(), &mut self.state.copies);
-            let (set, _) = *state.memberships.entry(owner).or_insert_with(|| {
-                let set = state.unused_sets.pop().unwrap_or_else(|| {
-                    sets.push(Vec::new());
-                    sets.len() as u32 - 1
-                });
-                sets[set as usize].push(owner);
-                (set, 0)
-            });
-            let members = &mut sets[set as usize];
-            state.memberships.insert(slot, (set, members.len() as u32));
-            members.push(slot);
-            drop(sets);
-            self.link_copy_set(owner);
+            self.join_copy_set(slot, owner);
         }
+    }
+
+    /// Lets `slot` share the entries of `owner`, whose vector equals its own.
+    pub fn join_copy_set(&mut self, slot: u32, owner: u32) {
+        let (mut sets, state) = (self.tree.copy_sets.0.write(), &mut self.state.copies);
+        let (set, _) = *state.memberships.entry(owner).or_insert_with(|| {
+            let set = state.unused_sets.pop().unwrap_or_else(|| {
+                sets.push(Vec::new());
+                sets.len() as u32 - 1
+            });
+            sets[set as usize].push(owner);
+            (set, 0)
+        });
+        let members = &mut sets[set as usize];
+        state.memberships.insert(slot, (set, members.len() as u32));
+        members.push(slot);
+        drop(sets);
+        self.link_copy_set(owner);
     }
 
     /// Makes the entries of `slot` name its copy set, if it has one.
@@ -116,7 +127,8 @@ impl Writer<'_> {
     pub fn link_copy_set(&self, slot: u32) {
         let item = self.state.copies.get_item(slot);
         if item != slot {
-            (self.state.layers[0].iter_locations(slot))
+            self.state.layers[0]
+                .iter_locations(slot)
                 .for_each(|location| self.tree.layers[0].set_item(location, item));
         }
     }
@@ -124,7 +136,11 @@ impl Writer<'_> {
     /// Returns whether another row holds the entries of `slot`.
     #[inline]
     pub fn is_copy(&self, slot: u32) -> bool {
-        (self.state.copies.memberships.get(&slot)).is_some_and(|&(_, index)| index > 0)
+        self.state
+            .copies
+            .memberships
+            .get(&slot)
+            .is_some_and(|&(_, index)| index > 0)
     }
 
     /// Removes `slot` from its copy set, if it has one. It then holds no entries that others need.
@@ -149,7 +165,9 @@ impl Writer<'_> {
             for location in self.take_locations(0, slot) {
                 self.state.layers[0].replace_location(moved_slot, Location::NONE, location);
             }
-            (self.state.slot_hashes).move_hash(&self.tree.exact_matches, slot, moved_slot);
+            self.state
+                .slot_hashes
+                .move_hash(&self.tree.exact_matches, slot, moved_slot);
         }
     }
 }

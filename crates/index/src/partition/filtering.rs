@@ -4,6 +4,8 @@
 //! filter, for as many more candidates as a sample of the nearest lists calls for, and only the best
 //! candidates are tested.
 
+use tidegate_store::Slot;
+
 use super::copies::COPY_SET_FLAG;
 use super::layer::{Entry, Layer};
 use crate::slot_filter::SlotFilter;
@@ -17,17 +19,28 @@ const MIN_PASS_COUNT: usize = 16;
 const MAX_LIST_COUNT: usize = 48;
 
 /// Sets `slots` to those of `entries`, and returns the items of the entries that name copy sets.
-pub(super) fn read_slots(layer: &Layer, entries: &[u32], slots: &mut Vec<u32>) -> Vec<u32> {
+pub(super) fn read_slots(layer: &Layer, entries: &[u32], slots: &mut Vec<Slot>) -> Vec<u32> {
     entries
         .iter()
         .for_each(|&entry| layer.prefetch_item(Entry(entry)));
     slots.clear();
-    slots.extend(entries.iter().map(|&entry| layer.get_item(Entry(entry))));
-    if slots.iter().fold(0, |bits, item| bits | item) < COPY_SET_FLAG {
+    slots.extend(
+        entries
+            .iter()
+            .map(|&entry| Slot(layer.get_item(Entry(entry)))),
+    );
+    extract_copy_sets(slots)
+}
+
+/// Removes and returns those of `slots` that are the items of copy sets.
+#[inline]
+pub(super) fn extract_copy_sets(slots: &mut Vec<Slot>) -> Vec<u32> {
+    if slots.iter().fold(0, |bits, item| bits | item.0) < COPY_SET_FLAG {
         return Vec::new();
     }
     slots
-        .extract_if(.., |item| *item >= COPY_SET_FLAG)
+        .extract_if(.., |item| item.0 >= COPY_SET_FLAG)
+        .map(u32::from)
         .collect()
 }
 

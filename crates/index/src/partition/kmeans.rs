@@ -1,10 +1,21 @@
-//! Lloyd's algorithm on vectors in memory, in steps of any length.
+//! K-means on vectors in memory, with Hartigan's criterion for moving a vector.
+//!
+//! In many dimensions, a vector is much nearer to a mean that includes it, and to the mean of a larger
+//! cluster. Without corrections for both, few vectors would move, and large clusters would grow.
 
+use rayon::ThreadPool;
 use tidegate_kernels::{CentroidCode, CentroidScan, CentroidTable, TableQuery, run_vectorized};
 
 use super::clustering::Vectors;
+use super::parallel::fill_chunks;
 
-const UNASSIGNED: usize = usize::MAX;
+const ITERATION_COUNT: usize = 12;
+
+/// The vectors that one thread processes at a time.
+pub(super) const CHUNK_LENGTH: usize = 256;
+
+/// Distances are also multiplied by this power of a cluster's size over the mean size.
+const BALANCE_EXPONENT: f32 = 0.03;
 
 /// Adds `factor * values` to `sums`.
 fn add_scaled(sums: &mut [f32], factor: f32, values: &[f32]) {
@@ -18,146 +29,148 @@ fn add_scaled(sums: &mut [f32], factor: f32, values: &[f32]) {
     );
 }
 
-/// The mean of some vectors, and their indexes.
-pub(super) struct Cluster {
-    pub centroid: Vec<f32>,
-    pub members: Vec<usize>,
-}
-
-/// A clustering in progress.
+/// A clustering in progress. Every method takes the same vectors.
 pub(super) struct KMeans {
-    dimension: usize,
-    /// The vectors minus `origin`, their mean, which keeps quantization errors small.
-    values: Vec<f32>,
+    /// About the mean of the vectors. Subtracting it keeps quantization errors small.
     origin: Vec<f32>,
     queries: Vec<TableQuery>,
-    assignments: Vec<usize>,
-    /// The centroids of the last iteration, and the sizes of their clusters.
-    table: CentroidTable,
-    centroids: Vec<CentroidCode>,
-    sizes: Vec<usize>,
-    /// The sums and sizes of the clusters that `assignments` gives.
-    sums: Vec<f32>,
-    next_sizes: Vec<usize>,
-    next_index: usize,
-    remaining_iteration_count: usize,
+    assignments: Vec<Option<usize>>,
+    sums: Vec<Vec<f32>>,
+    sizes: Vec<f32>,
+    mean_size: f32,
+    iteration_count: usize,
+}
+
+/// Sets `centered` to `vector - origin`.
+fn subtract_origin(vector: &[f32], origin: &[f32], centered: &mut Vec<f32>) {
+    vector.clone_into(centered);
+    add_scaled(centered, -1.0, origin);
 }
 
 impl KMeans {
-    /// Starts `iteration_count` iterations for clusters of about `mean_size` of the vectors in
-    /// `values`, of which there must be at least one.
+    /// Starts from `clusters` of indexes of `vectors`, which need not cover them. None may be empty.
     pub fn new(
-        mut values: Vec<f32>,
-        dimension: usize,
-        mean_size: usize,
-        iteration_count: usize,
+        vectors: Vectors,
+        clusters: &[Vec<usize>],
+        thread_pool: Option<&ThreadPool>,
     ) -> Self {
-        let vector_count = values.len() / dimension;
-        let cluster_count = ((vector_count + mean_size / 2) / mean_size).max(1);
-        let seeds = Vec::from_iter(
-            (0..cluster_count).map(|cluster| cluster * vector_count / cluster_count),
-        );
-        let origin = Vectors {
-            values: &values,
-            dimension,
+        let origin =
+            vectors.compute_mean(&Vec::from_iter(clusters.iter().map(|members| members[0])));
+        let mut assignments = vec![None; vectors.values.len() / vectors.dimension];
+        for (cluster, members) in clusters.iter().enumerate() {
+            members
+                .iter()
+                .for_each(|&index| assignments[index] = Some(cluster));
         }
-        .compute_mean(&seeds);
-        (values.chunks_exact_mut(dimension)).for_each(|vector| add_scaled(vector, -1.0, &origin));
-        let quantize_seed = |&seed: &usize| {
-            CentroidCode::quantize_unclipped(&values[seed * dimension..][..dimension])
-        };
-        let centroids: Vec<_> = seeds.iter().map(quantize_seed).collect();
+        let mut sums = vec![vec![0.0; vectors.dimension]; clusters.len()];
+        fill_chunks(thread_pool, &mut sums, 1, |cluster, sums| {
+            let mut centered = Vec::new();
+            for &index in &clusters[cluster] {
+                subtract_origin(vectors.get_vector(index), &origin, &mut centered);
+                add_scaled(&mut sums[0], 1.0, &centered);
+            }
+        });
+        let mut queries = Vec::from_iter(assignments.iter().map(|_| TableQuery::default()));
+        fill_chunks(thread_pool, &mut queries, CHUNK_LENGTH, |start, queries| {
+            let mut centered = Vec::new();
+            for (index, query) in (start..).zip(queries) {
+                subtract_origin(vectors.get_vector(index), &origin, &mut centered);
+                *query = TableQuery::new(&centered);
+            }
+        });
+        let sizes = Vec::from_iter(clusters.iter().map(|members| members.len() as f32));
         Self {
-            dimension,
-            queries: values
-                .chunks_exact(dimension)
-                .map(TableQuery::new)
-                .collect(),
-            values,
             origin,
-            assignments: vec![UNASSIGNED; vector_count],
-            table: CentroidTable::new(dimension, centroids.iter()),
-            centroids,
-            sizes: vec![0; cluster_count],
-            sums: vec![0.0; cluster_count * dimension],
-            next_sizes: vec![0; cluster_count],
-            next_index: 0,
-            remaining_iteration_count: iteration_count,
+            queries,
+            assignments,
+            sums,
+            mean_size: sizes.iter().sum::<f32>() / sizes.len() as f32,
+            sizes,
+            iteration_count: 0,
         }
     }
 
-    /// Assigns up to `max_count` vectors, and returns whether all iterations have ended.
-    pub fn advance(&mut self, max_count: usize) -> bool {
-        let (dimension, mut scan) = (self.dimension, CentroidScan::default());
-        for _ in 0..max_count {
-            if self.next_index == self.assignments.len() {
-                if self.remaining_iteration_count <= 1 {
-                    return true;
+    pub fn is_finished(&self) -> bool {
+        self.iteration_count == ITERATION_COUNT
+    }
+
+    /// Assigns each vector to its best cluster, or to none if its squared distance from that exceeds its
+    /// element of `max_distances`.
+    pub fn run_iteration(
+        &mut self,
+        vectors: Vectors,
+        max_distances: &[f32],
+        thread_pool: Option<&ThreadPool>,
+    ) {
+        let (table, sizes) = (
+            create_table(vectors.dimension, &self.sums, &self.sizes),
+            self.sizes.iter(),
+        );
+        let weights = Vec::from_iter(
+            sizes
+                .clone()
+                .map(|size| compute_weight(size.max(1.0), self.mean_size)),
+        );
+        let own_factors = Vec::from_iter(sizes.map(|size| compute_exclusion_factor(size.max(2.0))));
+        let previous_assignments = self.assignments.clone();
+        fill_chunks(
+            thread_pool,
+            &mut self.assignments,
+            CHUNK_LENGTH,
+            |start, assignments| {
+                let mut scan = CentroidScan::default();
+                for (index, assignment) in (start..).zip(assignments) {
+                    table.scan_query(&self.queries[index], &mut scan);
+                    let own_factor = assignment.map(|cluster| (cluster, own_factors[cluster]));
+                    let nearest = scan.find_nearest(&weights, own_factor);
+                    *assignment =
+                        (scan.get_distances()[nearest] <= max_distances[index]).then_some(nearest);
                 }
-                self.start_iteration();
+            },
+        );
+        let mut centered = Vec::new();
+        for (index, previous) in previous_assignments.into_iter().enumerate() {
+            if previous == self.assignments[index] {
+                continue;
             }
-            let vector = &self.values[self.next_index * dimension..][..dimension];
-            self.table
-                .scan_query(&self.queries[self.next_index], &mut scan);
-            let assignment = &mut self.assignments[self.next_index];
-            let own_factor = self
-                .sizes
-                .get(*assignment)
-                .map(|&size| (*assignment, compute_exclusion_factor(size)));
-            let previous = std::mem::replace(assignment, scan.find_nearest(own_factor));
-            if previous != *assignment {
-                for (cluster, change) in [(previous, -1), (*assignment, 1)] {
-                    if let Some(size) = self.next_sizes.get_mut(cluster) {
-                        *size = size.wrapping_add_signed(change);
-                        add_scaled(
-                            &mut self.sums[cluster * dimension..][..dimension],
-                            change as f32,
-                            vector,
-                        );
-                    }
+            subtract_origin(vectors.get_vector(index), &self.origin, &mut centered);
+            for (cluster, change) in [(previous, -1.0), (self.assignments[index], 1.0)] {
+                if let Some(cluster) = cluster {
+                    add_scaled(&mut self.sums[cluster], change, &centered);
+                    self.sizes[cluster] += change;
                 }
             }
-            self.next_index += 1;
         }
-        false
+        self.iteration_count += 1;
     }
 
-    fn start_iteration(&mut self) {
-        let sums = self.sums.chunks_exact(self.dimension);
-        for ((centroid, sum), &size) in self.centroids.iter_mut().zip(sums).zip(&self.next_sizes) {
-            if size > 0 {
-                *centroid = CentroidCode::quantize_unclipped(sum);
-                centroid.step /= size as f32;
-            }
+    /// Returns the indexes in each cluster.
+    pub fn list_clusters(&self) -> Vec<Vec<usize>> {
+        let mut clusters = vec![Vec::new(); self.sizes.len()];
+        for (index, assignment) in self.assignments.iter().enumerate() {
+            assignment.inspect(|&cluster| clusters[cluster].push(index));
         }
-        self.table = CentroidTable::new(self.dimension, self.centroids.iter());
-        self.sizes.clone_from(&self.next_sizes);
-        self.next_index = 0;
-        self.remaining_iteration_count -= 1;
-    }
-
-    /// Returns the clusters that are not empty. All iterations must have ended.
-    pub fn list_clusters(&self) -> Vec<Cluster> {
-        let sums = self.sums.chunks_exact(self.dimension);
-        let mut clusters = Vec::from_iter(sums.zip(&self.next_sizes).map(|(sum, &size)| {
-            let mut centroid = self.origin.clone();
-            add_scaled(&mut centroid, (size as f32).recip(), sum);
-            Cluster {
-                centroid,
-                members: Vec::with_capacity(size),
-            }
-        }));
-        for (index, &cluster) in self.assignments.iter().enumerate() {
-            clusters[cluster].members.push(index);
-        }
-        clusters.retain(|cluster| !cluster.members.is_empty());
         clusters
     }
 }
 
+/// Returns the means of the clusters that have `sums` and `sizes`.
+fn create_table(dimension: usize, sums: &[Vec<f32>], sizes: &[f32]) -> CentroidTable {
+    let centroids = Vec::from_iter(sums.iter().zip(sizes).map(|(sum, size)| {
+        let mut centroid = CentroidCode::quantize_unclipped(sum);
+        centroid.step /= size.max(1.0);
+        centroid
+    }));
+    CentroidTable::new(dimension, centroids.iter())
+}
+
+/// Returns the cost of joining a cluster of `size`, for each unit of squared distance from its mean.
+fn compute_weight(size: f32, mean_size: f32) -> f32 {
+    size / (size + 1.0) * (size / mean_size).powf(BALANCE_EXPONENT)
+}
+
 /// Returns the factor by which a vector's squared distance from the mean of its cluster of `size`
-/// grows when the vector is excluded from that mean. Without it, long vectors rarely change clusters.
-fn compute_exclusion_factor(size: usize) -> f32 {
-    let size = size.max(2) as f32;
+/// grows when the vector is excluded from that mean.
+fn compute_exclusion_factor(size: f32) -> f32 {
     (size / (size - 1.0)).powi(2)
 }

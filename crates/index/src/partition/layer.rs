@@ -3,12 +3,17 @@
 //! A list is a run of adjacent *blocks* of 16 entries, which is all that a scan reads. A list that
 //! outgrows its run is copied to a longer one, and searches in progress go on reading the old one.
 //! A removed entry leaves a vacancy for a later one.
+//!
+//! Every centroid is stored in int8. The few that this does not represent exactly also have a
+//! float32 copy.
 
+use std::collections::BTreeSet;
 use std::f32::consts::SQRT_2;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
 
 use bytemuck::{Pod, Zeroable};
+use parking_lot::Mutex;
 use tidegate_core::Metric;
 use tidegate_kernels::{
     AtomicLine, Centroid, CodeFormat, LANE_COUNT, MAX_LIST_BLOCK_COUNT, QuantizedRows,
@@ -18,27 +23,42 @@ use tidegate_kernels::{
 /// The most entries that a list of any layer can hold.
 pub(super) const MAX_LIST_LENGTH: usize = 448;
 
-/// The values of a [`Location`] for each list.
-const LOCATION_STRIDE: usize = MAX_LIST_BLOCK_COUNT * LANE_COUNT;
+/// Exceeds every position in a list.
+pub(super) const LOCATION_STRIDE: usize = MAX_LIST_BLOCK_COUNT * LANE_COUNT;
 
-/// A list and a position in it.
+/// A list and a position in it, as a 40-bit number. Each row has two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Location(pub u32);
+#[repr(C, packed)]
+pub(super) struct Location {
+    high_bits: u32,
+    low_bits: u8,
+}
 
 impl Location {
-    /// Stands for an entry that does not exist.
-    pub const NONE: Self = Self(u32::MAX);
+    /// Stands for an entry that does not exist. Its list, 2^31 - 1, exceeds the number of blocks.
+    pub const NONE: Self = Self {
+        high_bits: u32::MAX,
+        low_bits: u8::MAX,
+    };
 
     pub fn new(list: u32, position: usize) -> Self {
-        Self(list * LOCATION_STRIDE as u32 + position as u32)
+        let number = list as usize * LOCATION_STRIDE + position;
+        Self {
+            high_bits: (number >> u8::BITS) as u32,
+            low_bits: number as u8,
+        }
+    }
+
+    fn to_number(self) -> usize {
+        (self.high_bits as usize) << u8::BITS | usize::from(self.low_bits)
     }
 
     pub fn get_list(self) -> u32 {
-        self.0 / LOCATION_STRIDE as u32
+        (self.to_number() / LOCATION_STRIDE) as u32
     }
 
     pub fn get_position(self) -> usize {
-        self.0 as usize % LOCATION_STRIDE
+        self.to_number() % LOCATION_STRIDE
     }
 }
 
@@ -46,7 +66,7 @@ impl Location {
 ///
 /// Under `dot`, a long row that shared a list with short ones would hide behind their centroid, so
 /// each factor of 2 in squared norm is a band. The other metrics have a single band.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub(super) struct Band(pub u8);
 
@@ -94,22 +114,49 @@ pub(super) struct Summary {
     first_block: u32,
     /// One past the last position in use.
     length: u16,
-    /// Zero for a list that searches must ignore.
-    block_count: u8,
+    /// The number of blocks, which is zero for a list that searches must ignore, and [`FLOAT_FLAG`].
+    storage: u8,
     pub band: Band,
 }
 
+/// Marks a list whose centroid has a float32 copy.
+const FLOAT_FLAG: u8 = 0x80;
+
 impl Summary {
+    fn get_block_count(self) -> u8 {
+        self.storage & !FLOAT_FLAG
+    }
+
+    fn has_float_centroid(self) -> bool {
+        self.storage & FLOAT_FLAG != 0
+    }
+
+    fn with_blocks(self, blocks: Range<u32>) -> Self {
+        Self {
+            first_block: blocks.start,
+            storage: self.storage & FLOAT_FLAG | blocks.len() as u8,
+            ..self
+        }
+    }
+
     pub fn is_visible(self) -> bool {
-        self.block_count > 0
+        self.get_block_count() > 0
+    }
+
+    pub fn get_length(self) -> usize {
+        self.length.into()
     }
 
     pub fn get_blocks(self) -> Range<u32> {
-        self.first_block..self.first_block + u32::from(self.block_count)
+        self.first_block..self.first_block + u32::from(self.get_block_count())
+    }
+
+    pub fn has_block(self, block: u32) -> bool {
+        block.wrapping_sub(self.first_block) < self.get_block_count().into()
     }
 
     pub fn get_capacity(self) -> usize {
-        usize::from(self.block_count) * LANE_COUNT
+        usize::from(self.get_block_count()) * LANE_COUNT
     }
 
     #[inline]
@@ -130,7 +177,10 @@ pub(super) struct Layer {
     pub max_length: usize,
     /// For squared distances to centroids at a quarter of the memory traffic.
     pub quantized_centroids: QuantizedRows,
-    centroids: SegmentedArray<AtomicLine>,
+    float_centroids: SegmentedArray<AtomicLine>,
+    /// The row in `float_centroids` of each list that has one, and the rows that no list has.
+    float_rows: SegmentedArray<AtomicU32>,
+    unused_float_rows: Mutex<BTreeSet<u32>>,
     summaries: SegmentedArray<AtomicU64>,
     blocks: SegmentedArray<AtomicLine>,
     /// For each block, the item and then the refinement of each of its entries.
@@ -143,7 +193,9 @@ impl Layer {
             format,
             max_length,
             quantized_centroids: QuantizedRows::new(Metric::L2, dimension),
-            centroids: SegmentedArray::new(Centroid::get_line_count(dimension)),
+            float_centroids: SegmentedArray::new(Centroid::get_line_count(dimension)),
+            float_rows: SegmentedArray::new(1),
+            unused_float_rows: Mutex::default(),
             summaries: SegmentedArray::new(1),
             blocks: SegmentedArray::new(1 + format.get_scanned_word_count()),
             records: SegmentedArray::new(LANE_COUNT * (1 + format.get_refinement_word_count())),
@@ -157,7 +209,8 @@ impl Layer {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.quantized_centroids.get_memory_bytes()
-            + self.centroids.get_memory_bytes()
+            + self.float_centroids.get_memory_bytes()
+            + self.float_rows.get_memory_bytes()
             + self.summaries.get_memory_bytes()
             + self.blocks.get_memory_bytes()
             + self.records.get_memory_bytes()
@@ -185,9 +238,16 @@ impl Layer {
         self.quantized_centroids.prefetch_row(list as usize);
     }
 
+    /// Does the same for `lists`, with the first lines of long centroids. Each array has its own
+    /// loop, in which the page walks overlap.
+    pub fn prefetch_headers(&self, lists: &[u32]) {
+        lists.iter().for_each(|&list| self.prefetch_summary(list));
+        self.quantized_centroids.prefetch_rows(lists);
+    }
+
     #[inline]
     pub fn get_length(&self, list: u32) -> usize {
-        self.get_summary(list).length.into()
+        self.get_summary(list).get_length()
     }
 
     #[inline]
@@ -195,11 +255,17 @@ impl Layer {
         self.get_summary(list).band
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_centroid(&self, list: u32) -> Centroid<'_> {
-        Centroid {
-            lines: self.centroids.get_row(list as usize),
+        if !self.get_summary(list).has_float_centroid() {
+            return self.quantized_centroids.get_centroid(list as usize);
         }
+        let row = self.get_float_row(list).load(Ordering::Relaxed);
+        Centroid::from_lines(self.float_centroids.get_row(row as usize))
+    }
+
+    fn get_float_row(&self, list: u32) -> &AtomicU32 {
+        &self.float_rows.get_row(list as usize)[0]
     }
 
     #[inline]
@@ -273,18 +339,35 @@ impl Layer {
     /// Adds an unused list and returns its number.
     pub fn allocate_list(&self) -> u32 {
         let list = self.get_list_count();
-        assert!(
-            list < u32::MAX / LOCATION_STRIDE as u32,
-            "a layer cannot hold {list} lists"
-        );
-        self.centroids.reserve_rows(list as usize + 1);
+        self.float_rows.reserve_rows(list as usize + 1);
         self.quantized_centroids.reserve_rows(list as usize + 1);
         self.summaries.reserve_rows(list as usize + 1);
         list
     }
 
+    /// Frees the lists from `list_count` on and the blocks from `block_count` on. All must be unused.
+    pub fn truncate(&self, list_count: usize, block_count: usize) {
+        self.summaries.truncate_rows(list_count);
+        self.quantized_centroids.truncate_rows(list_count);
+        self.float_rows.truncate_rows(list_count);
+        self.blocks.truncate_rows(block_count);
+        self.records.truncate_rows(block_count);
+        let (mut unused_rows, rows) = (
+            self.unused_float_rows.lock(),
+            0..self.float_centroids.get_row_count(),
+        );
+        let last_row = rows.rev().find(|&row| !unused_rows.remove(&(row as u32)));
+        self.float_centroids
+            .truncate_rows(last_row.map_or(0, |row| row + 1));
+    }
+
     /// Makes every position of the unused `blocks` vacant.
     fn initialize_blocks(&self, blocks: Range<u32>) {
+        assert!(
+            blocks.end <= u32::MAX / LANE_COUNT as u32,
+            "the entries of {} blocks exceed 32 bits",
+            blocks.end
+        );
         self.blocks.reserve_rows(blocks.end as usize);
         self.records.reserve_rows(blocks.end as usize);
         for block in blocks {
@@ -293,23 +376,48 @@ impl Layer {
         }
     }
 
+    /// Stores the centroid of an unused list, and returns whether it needed a float32 copy.
+    fn write_centroid(&self, list: u32, centroid: &[f32]) -> bool {
+        let (rows, quantized) = (&self.quantized_centroids, &mut Default::default());
+        rows.encode_query(centroid, quantized);
+        rows.store_query(list as usize, quantized);
+        let mut decoded = vec![0.0; centroid.len()];
+        rows.get_centroid(list as usize).read(&mut decoded);
+        if decoded == centroid {
+            return false;
+        }
+        let row = self
+            .unused_float_rows
+            .lock()
+            .pop_first()
+            .unwrap_or_else(|| {
+                let row = self.float_centroids.get_row_count();
+                self.float_centroids.reserve_rows(row + 1);
+                row as u32
+            });
+        Centroid::write(centroid, self.float_centroids.get_row(row as usize));
+        self.get_float_row(list).store(row, Ordering::Relaxed);
+        true
+    }
+
+    /// Frees the centroid of a hidden list that no search can reach any more.
+    pub fn release_list(&self, list: u32) {
+        if self.get_summary(list).has_float_centroid() {
+            let row = self.get_float_row(list).load(Ordering::Relaxed);
+            self.unused_float_rows.lock().insert(row);
+        }
+        self.set_summary(list, Summary::zeroed());
+    }
+
     /// Gives an unused list its centroid and the unused `blocks`.
     pub fn initialize_list(&self, list: u32, centroid: &[f32], band: Band, blocks: Range<u32>) {
-        Centroid::write(centroid, self.get_centroid(list).lines);
-        let quantized = &mut Default::default();
-        self.quantized_centroids.encode_query(centroid, quantized);
-        self.quantized_centroids
-            .store_query(list as usize, quantized);
+        let summary = Summary {
+            storage: FLOAT_FLAG * u8::from(self.write_centroid(list, centroid)),
+            band,
+            ..Summary::zeroed()
+        };
         self.initialize_blocks(blocks.clone());
-        self.set_summary(
-            list,
-            Summary {
-                first_block: blocks.start,
-                length: 0,
-                block_count: blocks.len() as u8,
-                band,
-            },
-        );
+        self.set_summary(list, summary.with_blocks(blocks));
     }
 
     /// Copies `list` to the unused `blocks`, which must have room for its length.
@@ -330,14 +438,7 @@ impl Layer {
                 target.store(source.load(Ordering::Relaxed), Ordering::Relaxed);
             }
         }
-        self.set_summary(
-            list,
-            Summary {
-                first_block: blocks.start,
-                block_count: blocks.len() as u8,
-                ..summary
-            },
-        );
+        self.set_summary(list, summary.with_blocks(blocks));
     }
 
     /// Makes searches ignore `list`, and returns the blocks that it had.
@@ -347,8 +448,7 @@ impl Layer {
             list,
             Summary {
                 length: 0,
-                block_count: 0,
-                ..summary
+                ..summary.with_blocks(0..0)
             },
         );
         summary.get_blocks()
@@ -365,9 +465,8 @@ impl Layer {
         for (target, &word) in record[1..].iter().zip(&words[block.len()..]) {
             target.store(word, Ordering::Relaxed);
         }
-        for (line, &word) in block[1..].iter().zip(&words[1..]) {
-            line.set_word(entry.get_lane(), word);
-        }
+        self.format
+            .write_codes(&block[1..], entry.get_lane(), &words[1..]);
         fence(Ordering::Release);
         block[0].set_word(entry.get_lane(), words[0]);
     }
@@ -376,7 +475,8 @@ impl Layer {
     pub fn read_entry(&self, entry: Entry, words: &mut Vec<u32>) {
         words.clear();
         let block = self.blocks.get_row(entry.get_block());
-        words.extend(block.iter().map(|line| line.get_word(entry.get_lane())));
+        words.push(block[0].get_word(entry.get_lane()));
+        words.extend(self.format.read_codes(&block[1..], entry.get_lane()));
         let refinement = self.get_refinement(entry).iter();
         words.extend(refinement.map(|word| word.load(Ordering::Relaxed)));
     }
@@ -388,12 +488,10 @@ impl Layer {
 
     #[inline]
     pub fn set_length(&self, list: u32, length: usize) {
-        self.set_summary(
-            list,
-            Summary {
-                length: length as u16,
-                ..self.get_summary(list)
-            },
-        );
+        let (summary, length) = (self.get_summary(list), length as u16);
+        // A store would evict the line from the caches of the searching cores.
+        if length != summary.length {
+            self.set_summary(list, Summary { length, ..summary });
+        }
     }
 }

@@ -2,34 +2,44 @@
 //!
 //! Each row has an *entry* in two *lists*: a few bits a dimension of its offset from the list's
 //! centroid. The centroids of one *layer* of lists are the *items* of the layer above, so the same
-//! code stores, searches, splits and merges every layer. The tree grows from one list by splitting.
-//! Each time it has doubled, a new *generation* with centroids from k-means replaces it.
+//! code stores, searches and trains every layer. The tree grows from one list: a full list splits at
+//! once, and each *region* of lists gets new centroids from k-means when it has nearly doubled or drifted.
 //!
 //! A search descends with a beam, scans the nearest lists and submits the best estimates for exact
 //! scoring. It takes no lock. A row that moves is first added at its destination, and is removed
 //! from its source only after every search that began earlier has ended, so no search misses it.
 //!
-//! A search is bound by memory traffic; `journal/partitioned-index.md` has the arithmetic.
+//! A search is bound by memory traffic; `journal/decisions/indexes/partitioned-index.md` has the arithmetic.
 
 mod block_allocator;
+mod chunked_vec;
 pub mod clustering;
 mod compaction;
 mod copies;
 mod descent;
+mod estimates;
 mod exact_matches;
 mod filtering;
-mod generations;
 mod hit_ranks;
+mod image;
 mod kmeans;
 mod layer;
+mod outliers;
+mod parallel;
 mod persistence;
 mod placement;
 mod position_set;
 mod rebuild;
+#[cfg(test)]
+mod recall_tests;
 mod reclamation;
+mod region_clustering;
+mod region_vectors;
+mod regions;
 mod scaling;
 mod scanner;
 mod search;
+mod shrinking;
 #[cfg(test)]
 mod tests;
 mod training;
@@ -44,11 +54,14 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidegate_core::Metric;
 use tidegate_kernels::Rotation;
+use tidegate_store::Slot;
 
-use self::generations::Generations;
+use self::outliers::Outliers;
 use self::tree::Tree;
 use self::writer::Generation;
+use crate::image::{ImageSink, ImageSource};
 use crate::slot_set::SlotSet;
+use crate::stopping::StoppingRule;
 use crate::vector_index::{IndexQuery, Reranker, UpdateContext, VectorIndex};
 
 /// The partitioned index of one collection.
@@ -56,75 +69,143 @@ pub struct PartitionIndex {
     /// The tree of the current generation.
     tree: ArcSwap<Tree>,
     /// Searches never take this lock.
-    generations: Mutex<Generations>,
+    generation: Mutex<Generation>,
+    /// Absent in the index that holds the outliers of another.
+    outliers: Option<Outliers>,
     memory_bytes: AtomicUsize,
 }
 
 impl PartitionIndex {
     /// Creates an empty index for vectors of `dimension` values.
     pub fn new(dimension: usize, metric: Metric) -> Self {
-        let generation = Generation::new(Tree::new(Rotation::new(dimension), metric));
+        Self::from_tree(
+            Tree::new(Rotation::new(dimension), metric),
+            Some(Outliers::default()),
+        )
+    }
+
+    fn from_tree(tree: Tree, outliers: Option<Outliers>) -> Self {
+        let generation = Generation::new(tree);
         Self {
+            outliers,
             tree: ArcSwap::new(Arc::clone(&generation.tree)),
-            generations: Mutex::new(Generations::new(generation)),
+            generation: Mutex::new(generation),
             memory_bytes: AtomicUsize::new(0),
         }
     }
 
-    fn update<R>(&self, change: impl FnOnce(&mut Generations) -> R) -> R {
-        let generations = &mut self.generations.lock();
-        let result = change(generations);
+    fn update<R>(&self, change: impl FnOnce(&mut Generation) -> R) -> R {
+        let generation = &mut self.generation.lock();
+        let result = change(generation);
 
-        if !Arc::ptr_eq(&self.tree.load(), &generations.current.tree) {
-            self.tree.store(Arc::clone(&generations.current.tree));
+        if !Arc::ptr_eq(&self.tree.load(), &generation.tree) {
+            self.tree.store(Arc::clone(&generation.tree));
         }
-        self.memory_bytes
-            .store(generations.get_memory_bytes(), Ordering::Relaxed);
+        let outlier_bytes = self.outliers.as_ref().map_or(0, Outliers::get_memory_bytes);
+        self.memory_bytes.store(
+            generation.get_memory_bytes() + outlier_bytes,
+            Ordering::Relaxed,
+        );
         result
+    }
+
+    fn load_rows(
+        &self,
+        context: UpdateContext<'_>,
+        load: impl FnOnce(&mut Generation) -> io::Result<SlotSet>,
+    ) -> io::Result<SlotSet> {
+        self.update(|generation| {
+            let slots = load(generation)?;
+            if let Some(outliers) = &self.outliers {
+                outliers.load_rows(generation, context);
+            }
+            Ok(slots)
+        })
     }
 }
 
 impl VectorIndex for PartitionIndex {
-    fn insert(&self, slots: &[u32], context: UpdateContext<'_>) {
-        self.update(|generations| generations.insert_rows(slots, context));
+    fn insert(&self, slots: &[Slot], context: UpdateContext<'_>) {
+        self.update(|generation| {
+            generation.insert_rows(Slot::as_numbers(slots), context);
+            if let Some(outliers) = &self.outliers {
+                outliers.add_rows(slots, generation, context);
+            }
+        });
     }
 
-    fn remove(&self, slots: &[u32], context: UpdateContext<'_>) {
-        self.update(|generations| generations.remove_rows(slots, context));
+    fn remove(&self, slots: &[Slot], context: UpdateContext<'_>) {
+        self.update(|generation| {
+            generation
+                .create_writer(context)
+                .remove_rows(Slot::as_numbers(slots));
+            if let Some(outliers) = &self.outliers {
+                outliers.remove_rows(slots, generation, context);
+            }
+        });
     }
 
     fn maintain(&self, context: UpdateContext<'_>) -> bool {
-        self.update(|generations| {
-            generations
-                .current
-                .create_writer(context)
-                .rebuild_due_lists()
+        self.update(|generation| {
+            generation.review_scale(context);
+            let is_due = generation.create_writer(context).maintain_lists();
+            let outliers = self.outliers.as_ref();
+            outliers.is_some_and(|outliers| outliers.maintain(generation, context)) || is_due
         })
     }
 
     fn train(&self, context: UpdateContext<'_>) -> bool {
-        self.update(|generations| generations.advance_training(context).is_some())
+        self.update(|generation| {
+            generation
+                .create_writer(context)
+                .advance_training()
+                .is_some()
+        })
     }
 
-    fn search(&self, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
-        search::search_tree(&self.tree.load(), query, reranker);
+    fn search(
+        &self,
+        query: &IndexQuery<'_>,
+        rule: &mut dyn StoppingRule,
+        reranker: &mut dyn Reranker,
+    ) {
+        search::search_tree(
+            &self.tree.load(),
+            self.outliers.as_ref(),
+            query,
+            rule,
+            reranker,
+        );
     }
 
     fn compute_distance_factor(&self, vector: &[f32]) -> f64 {
         scaling::QueryScale::new(&self.tree.load(), vector).distance_factor
     }
 
-    fn save(&self, writer: &mut dyn io::Write) -> io::Result<()> {
-        persistence::save_tree(&self.tree.load(), writer)
+    fn save(&self, sink: &mut dyn ImageSink) -> io::Result<Vec<u8>> {
+        self.save_image(sink)
     }
 
     fn load(
         &self,
-        reader: &mut dyn io::Read,
-        slot_map: &[u32],
+        state: &[u8],
+        source: &dyn ImageSource,
         context: UpdateContext<'_>,
     ) -> io::Result<SlotSet> {
-        self.update(|generations| generations.load_lists(reader, slot_map, context))
+        self.load_rows(context, |generation| {
+            generation.create_writer(context).load_image(state, source)
+        })
+    }
+
+    fn load_legacy_file(
+        &self,
+        reader: &mut dyn io::Read,
+        slot_map: &[Slot],
+        context: UpdateContext<'_>,
+    ) -> io::Result<SlotSet> {
+        self.load_rows(context, |generation| {
+            generation.load_lists(reader, slot_map, context)
+        })
     }
 
     fn get_memory_bytes(&self) -> usize {

@@ -1,7 +1,6 @@
-//! Saving and loading the lists of rows.
+//! Loads the lists in a file of releases 0.1 to 0.3.
 //!
-//! Only centroids and slots are saved, since finding them is the costly part of a build. Loading
-//! encodes the rows again and rebuilds the top layer.
+//! Such a file has only centroids and slots. Loading encodes the rows again and rebuilds the top layer.
 //!
 //! Format, in little-endian `u32` and `f32` words:
 //!
@@ -13,14 +12,14 @@
 use std::sync::mpsc;
 use std::{io, thread};
 
+use tidegate_store::Slot;
+
 use super::exact_matches::VectorHash;
 use super::layer::{Band, Location};
 use super::rebuild::ListImage;
-use super::training::Grouping;
 use super::tree::Tree;
 use super::writer::{Writer, WriterState};
 use crate::slot_set::SlotSet;
-use crate::vector_index::REMOVED_SLOT;
 
 const FORMAT_VERSION: u32 = 3;
 /// The version of release 0.1.0, whose lists are not trained.
@@ -28,15 +27,6 @@ const UNTRAINED_FORMAT_VERSION: u32 = 2;
 const LISTS_PER_BATCH: usize = 1024;
 /// Encoded batches that may wait to be added.
 const PIPELINE_DEPTH: usize = 2;
-
-fn write_words(writer: &mut dyn io::Write, words: impl IntoIterator<Item = u32>) -> io::Result<()> {
-    writer.write_all(
-        &words
-            .into_iter()
-            .flat_map(u32::to_le_bytes)
-            .collect::<Vec<_>>(),
-    )
-}
 
 fn read_words(reader: &mut dyn io::Read, count: usize) -> io::Result<Vec<u32>> {
     let mut words = vec![[0; 4]; count];
@@ -49,47 +39,6 @@ fn create_format_error(message: String) -> io::Error {
         io::ErrorKind::InvalidData,
         format!("partitioned index: {message}"),
     )
-}
-
-pub(super) fn save_tree(tree: &Tree, writer: &mut dyn io::Write) -> io::Result<()> {
-    let layer = &tree.layers[0];
-    let mut centroid = vec![0.0; tree.get_dimension()];
-    write_words(writer, [FORMAT_VERSION, centroid.len() as u32])?;
-    for list in 0..layer.get_list_count() {
-        let epoch = tree.epochs.pin();
-        let entries = layer.get_summary(list).iter_entries();
-        let occupied = entries.filter(|&entry| !layer.get_residual_norm(entry).is_nan());
-        let slots: Vec<u32> = occupied
-            .filter_map(|entry| tree.copy_sets.get_owner(layer.get_item(entry)))
-            .collect();
-        layer.get_centroid(list).read(&mut centroid);
-        drop(epoch);
-        if !slots.is_empty() {
-            let values = centroid.iter().map(|value| value.to_bits());
-            write_words(
-                writer,
-                [slots.len() as u32].into_iter().chain(values).chain(slots),
-            )?;
-        }
-    }
-    let copies = tree.copy_sets.list_members();
-    let (layer, epoch) = (&tree.layers[1], tree.epochs.pin());
-    let (mut group_words, mut group_count) = (Vec::new(), 0);
-    for group in (0..layer.get_list_count()).filter(|&group| layer.get_length(group) > 0) {
-        layer.get_centroid(group).read(&mut centroid);
-        group_words.push(layer.get_band(group).0.into());
-        group_words.extend(centroid.iter().map(|value| value.to_bits()));
-        group_count += 1;
-    }
-    drop(epoch);
-    let counts = [
-        0,
-        tree.get_trained_vector_count() as u32,
-        copies.len() as u32,
-        group_count,
-        tree.get_scale().to_bits(),
-    ];
-    write_words(writer, counts.into_iter().chain(copies).chain(group_words))
 }
 
 fn read_centroid(reader: &mut dyn io::Read, dimension: usize) -> io::Result<Vec<f32>> {
@@ -112,7 +61,6 @@ type SavedList = (Vec<f32>, Vec<u32>);
 #[derive(Default)]
 struct SavedTree {
     lists: Vec<SavedList>,
-    trained_vector_count: usize,
     copies: Vec<u32>,
     /// Rows were placed through these groups, so searches find them best through the same ones.
     groups: Vec<ListImage>,
@@ -149,7 +97,6 @@ fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
             )));
         }
         tree.set_scale(scale);
-        saved.trained_vector_count = counts[0] as usize;
         // A damaged count must not decide the size of an allocation.
         while let remaining_count @ 1.. = counts[1] as usize - saved.copies.len() {
             saved
@@ -167,25 +114,24 @@ fn read_tree(tree: &Tree, reader: &mut dyn io::Read) -> io::Result<SavedTree> {
 }
 
 /// Returns the current slots of the rows that were saved in `saved_slots`, in ascending order.
-fn map_slots(saved_slots: &[u32], slot_map: &[u32]) -> Vec<u32> {
-    let get_slot = |&slot: &u32| slot_map.get(slot as usize).copied().unwrap_or(REMOVED_SLOT);
+fn map_slots(saved_slots: &[u32], slot_map: &[Slot]) -> Vec<u32> {
+    let get_slot = |&slot: &u32| slot_map.get(slot as usize).copied().unwrap_or(Slot::NONE).0;
     let mut slots: Vec<u32> = saved_slots.iter().map(get_slot).collect();
     slots.sort_unstable();
     slots.dedup();
-    slots.pop_if(|slot| *slot == REMOVED_SLOT);
+    slots.pop_if(|slot| *slot == Slot::NONE.0);
     slots
 }
 
 impl Writer<'_> {
-    /// Fills an empty tree from the output of [`save_tree`], and returns the slots that it holds.
+    /// Fills an empty tree from a file, and returns the slots that it holds.
     pub fn load_lists(
         &mut self,
         reader: &mut dyn io::Read,
-        slot_map: &[u32],
+        slot_map: &[Slot],
     ) -> io::Result<SlotSet> {
         let SavedTree {
             mut lists,
-            trained_vector_count,
             copies,
             groups,
         } = read_tree(self.tree, reader)?;
@@ -197,17 +143,12 @@ impl Writer<'_> {
         for ((_, slots), mapped_slots) in lists.iter_mut().zip(mapped.into_iter().flatten()) {
             *slots = mapped_slots;
             // A row that moved during the save can appear more often than its two entries.
-            slots.retain(|&slot| loaded_slots.insert(slot) || twice_loaded_slots.insert(slot));
+            slots.retain(|&slot| {
+                loaded_slots.insert(Slot(slot)) || twice_loaded_slots.insert(Slot(slot))
+            });
         }
         lists.retain(|(_, slots)| !slots.is_empty());
         self.reserve_slots(lists.iter().filter_map(|(_, slots)| slots.last().copied()));
-        if groups.is_empty() {
-            let centroids = lists
-                .iter()
-                .map(|(centroid, slots)| (self.find_band(slots[0]), &centroid[..]));
-            let mut grouping = Grouping::new(self.tree.get_dimension(), centroids);
-            while !grouping.advance(self) {}
-        }
         self.add_lists(1, &groups);
 
         // Adding lists and adding hashes are serial, so both overlap with encoding later lists.
@@ -240,15 +181,11 @@ impl Writer<'_> {
         });
         self.state.slot_hashes = slot_hashes;
         let mut copies = map_slots(&copies, slot_map);
-        copies.retain(|&slot| !loaded_slots.contains(slot));
+        copies.retain(|&slot| !loaded_slots.contains(Slot(slot)));
         self.state.slots = loaded_slots;
         self.insert_rows(&copies);
-        self.record_training(trained_vector_count);
+        self.reset_maintenance();
         Ok(self.state.slots.clone())
-    }
-
-    fn find_band(&self, slot: u32) -> Band {
-        Band::from_vector(self.tree.metric, &self.load_vectors(0, &[slot]))
     }
 
     /// Returns an image of each list, and the hash of each row's vector.

@@ -6,6 +6,7 @@
 //! Only rows have a secondary list: for centroids it made inserts dearer and searches no cheaper.
 
 use std::cell::RefCell;
+use std::sync::mpsc::sync_channel;
 
 use arrayvec::ArrayVec;
 use tidegate_kernels::{Candidates, QuantizedQuery, Residual, prefetch};
@@ -13,8 +14,12 @@ use tidegate_kernels::{Candidates, QuantizedQuery, Residual, prefetch};
 use super::descent::Descent;
 use super::exact_matches::VectorHash;
 use super::layer::{Band, Entry, Location};
+use super::region_vectors::RegionVectors;
 use super::scanner::{Scan, Scoring};
+use super::tree::Tree;
 use super::writer::{PREFETCH_DISTANCE, Writer};
+use crate::slot_set::BitSet;
+use crate::vector_index::VectorSource;
 
 /// The lists from which an item chooses, and the groups that a row scans for them.
 const LIST_BEAM: usize = 8;
@@ -24,6 +29,9 @@ const ROW_GROUP_COUNT: usize = 10;
 pub(super) const MIN_LONG_DIMENSION: usize = 256;
 const LONG_LIST_BEAM: usize = 20;
 const LONG_ROW_GROUP_COUNT: usize = 18;
+
+/// During training, some of the nearest lists are draining. The beam is then this much wider.
+const TRAINING_BEAM_INCREASE: usize = 4;
 
 /// Each stage of planning runs for this many items, and prefetches for the next stage.
 const BATCH_LENGTH: usize = 4;
@@ -54,7 +62,7 @@ struct Placement {
 
 /// Planned entries, with their encoded words one after another.
 #[derive(Default)]
-pub(super) struct Plan {
+struct Plan {
     placements: Vec<Placement>,
     words: Vec<u32>,
     /// Items of a band that has no live list.
@@ -84,29 +92,33 @@ thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::default();
 }
 
-/// Returns how many of `item_count` items one thread plans at a time.
-pub(super) fn get_plan_length(item_count: usize) -> usize {
-    // Centroids come in small batches, which would otherwise leave most threads idle.
-    (item_count / 64).clamp(4, 256)
+/// An item and its current entries.
+type PlacedItem = (u32, [Location; 2]);
+
+/// Chooses lists in one layer. It reads nothing that applying a plan changes, so the two can overlap.
+struct Planner<'a> {
+    tree: &'a Tree,
+    vectors: &'a dyn VectorSource,
+    known_vectors: &'a [RegionVectors],
+    live_lists: &'a BitSet<u32>,
+    is_training: bool,
 }
 
-impl Writer<'_> {
+impl Planner<'_> {
     /// Plans giving each of `items` its entries in the best lists of the whole layer.
-    pub fn plan_best_lists_in_parallel(&self, level: usize, items: &[u32]) -> Vec<Plan> {
-        self.map_chunks(items, get_plan_length(items.len()), |items| {
-            self.plan_best_lists(level, items)
-        })
-    }
-
-    pub fn plan_best_lists(&self, level: usize, items: &[u32]) -> Plan {
+    fn plan_best_lists(&self, level: usize, items: &[PlacedItem]) -> Plan {
         let mut plan = Plan::default();
         self.plan_items(level, items, &mut plan, |items, descents, plan| {
-            for (&item, descent) in items.iter().zip(&mut *descents) {
-                if level == 0 && self.state.layers[0].get_locations(item) == [Location::NONE; 2] {
+            for (&(item, locations), descent) in items.iter().zip(&mut *descents) {
+                if level == 0 && locations == [Location::NONE; 2] {
                     plan.hashes
                         .push((item, VectorHash::new(descent.scanner.get_query())));
                 }
-                descent.start(self.tree, Some(self.get_band(level, item, descent)));
+                descent.start_for_level(
+                    self.tree,
+                    level,
+                    Some(self.get_band(level, item, descent)),
+                );
             }
             let is_long_row = level == 0 && self.tree.get_dimension() >= MIN_LONG_DIMENSION;
             let list_count = if is_long_row {
@@ -114,9 +126,10 @@ impl Writer<'_> {
             } else {
                 LIST_BEAM
             };
+            let list_count = list_count + TRAINING_BEAM_INCREASE * usize::from(self.is_training);
             let beam = [list_count, self.get_parent_count(level)];
             Descent::find_lists(descents, self.tree, level, beam);
-            for (&item, descent) in items.iter().zip(descents) {
+            for (&(item, _), descent) in items.iter().zip(descents) {
                 if !self.retain_live_lists(level, item, beam, descent) {
                     plan.unplaced_items.push((
                         Destination::NewList(self.get_band(level, item, descent)),
@@ -150,9 +163,9 @@ impl Writer<'_> {
     fn plan_items(
         &self,
         level: usize,
-        items: &[u32],
+        items: &[PlacedItem],
         plan: &mut Plan,
-        find_lists: impl Fn(&[u32], &mut [Descent], &mut Plan),
+        find_lists: impl Fn(&[PlacedItem], &mut [Descent], &mut Plan),
     ) {
         let (layer, dimension) = (&self.tree.layers[level], self.tree.get_dimension());
         plan.placements.reserve(2 * items.len());
@@ -160,10 +173,14 @@ impl Writer<'_> {
             .reserve(2 * items.len() * layer.format.get_word_count());
         SCRATCH.with_borrow_mut(|scratch| {
             for items in items.chunks(16 * BATCH_LENGTH) {
-                items
-                    .iter()
-                    .for_each(|&item| self.state.layers[level].prefetch_locations(item));
-                let vectors = self.load_vectors(level, items);
+                let numbers = Vec::from_iter(items.iter().map(|item| item.0));
+                let vectors = RegionVectors::load_vectors(
+                    self.known_vectors,
+                    self.tree,
+                    self.vectors,
+                    level,
+                    &numbers,
+                );
                 for (items, vectors) in items
                     .chunks(BATCH_LENGTH)
                     .zip(vectors.chunks(BATCH_LENGTH * dimension))
@@ -218,17 +235,21 @@ impl Writer<'_> {
         loop {
             descent
                 .lists
-                .retain_from(0, |list| self.state.layers[level].live_lists.contains(list));
+                .retain_from(0, |list| self.live_lists.contains(list));
             if !descent.lists.get_items().is_empty() {
                 return true;
             }
-            if (self.tree.layers.iter()).all(|layer| beam[0] > 2 * layer.get_list_count() as usize)
+            if self
+                .tree
+                .layers
+                .iter()
+                .all(|layer| beam[0] > 2 * layer.get_list_count() as usize)
             {
                 return false;
             }
             // Every list in the beam may have been replaced, and still wait for its grace period.
             beam = beam.map(|count| 4 * count);
-            descent.start(self.tree, Some(self.get_band(level, item, descent)));
+            descent.start_for_level(self.tree, level, Some(self.get_band(level, item, descent)));
             Descent::find_lists(std::slice::from_mut(descent), self.tree, level, beam);
         }
     }
@@ -238,7 +259,7 @@ impl Writer<'_> {
     fn plan_entries(
         &self,
         level: usize,
-        item: u32,
+        (item, mut sources): PlacedItem,
         descent: &mut Descent,
         quantized_centroid: &mut QuantizedQuery,
         plan: &mut Plan,
@@ -255,14 +276,10 @@ impl Writer<'_> {
         if lists.is_empty() {
             return;
         }
-        lists.extend(
-            self.state.layers[level]
-                .iter_locations(item)
-                .map(Location::get_list),
-        );
+        let current_lists = sources.into_iter().map(Location::get_list);
+        lists.extend(current_lists.filter(|&list| self.live_lists.contains(list)));
         let chosen = self.choose_lists(level, &lists, descent, quantized_centroid);
         // Pair each entry that stays with its own list; any other pairing is a move.
-        let mut sources = self.state.layers[level].get_locations(item);
         if Some(sources[0].get_list()) == chosen[1] || Some(sources[1].get_list()) == chosen[0] {
             sources.reverse();
         }
@@ -327,14 +344,79 @@ impl Writer<'_> {
         let secondary = losses.min().filter(|&loss| loss != u64::MAX);
         [Some(primary), secondary.map(|loss| loss as u32)]
     }
+}
 
-    /// Plans moving into each of `lists` the nearby items that it suits better than their own lists.
-    pub fn plan_arrivals(&self, level: usize, lists: &[u32]) -> Plan {
+impl<'a> Writer<'a> {
+    fn create_planner<'p>(&self, level: usize, live_lists: &'p BitSet<u32>) -> Planner<'p>
+    where
+        'a: 'p,
+    {
+        Planner {
+            tree: self.tree,
+            vectors: self.context.vectors,
+            known_vectors: &[],
+            live_lists,
+            is_training: !self.state.layers[level].training.draining_lists.is_empty(),
+        }
+    }
+
+    /// Moves the entries of the distinct `items` to their best lists, and returns those that did not
+    /// fit. With a thread pool, each plan is applied while the later ones are computed.
+    pub fn place_items(&mut self, level: usize, items: &[u32], are_new: bool) -> Vec<Overflow> {
+        let state = &self.state.layers[level];
+        let items = Vec::from_iter(items.iter().map(|&item| (item, state.get_locations(item))));
+        // Centroids come in small batches, which would otherwise leave most threads idle.
+        let plan_length = (items.len() / 64).clamp(BATCH_LENGTH, 128);
+        let Some(pool) = self
+            .context
+            .thread_pool
+            .filter(|_| items.len() > plan_length)
+        else {
+            let planner = Planner {
+                known_vectors: &state.training.draining_vectors,
+                ..self.create_planner(level, &state.live_lists)
+            };
+            let plan = planner.plan_best_lists(level, &items);
+            return self.apply_plan(level, &plan, are_new);
+        };
+        let live_lists = state.live_lists.clone();
+        let known_vectors = std::mem::take(&mut self.state.layers[level].training.draining_vectors);
+        let planner = &Planner {
+            known_vectors: &known_vectors,
+            ..self.create_planner(level, &live_lists)
+        };
+        let overflow = pool.in_place_scope_fifo(|scope| {
+            let spawn_planning = |items| {
+                let (sender, receiver) = sync_channel(1);
+                // Sending fails only if the receiving thread has panicked.
+                scope.spawn_fifo(move |_| drop(sender.send(planner.plan_best_lists(level, items))));
+                receiver
+            };
+            let receivers = Vec::from_iter(items.chunks(plan_length).map(spawn_planning));
+            let plans = receivers.into_iter().flatten();
+            plans
+                .flat_map(|plan| self.apply_plan(level, &plan, are_new))
+                .collect()
+        });
+        self.state.layers[level].training.draining_vectors = known_vectors;
+        overflow
+    }
+
+    /// Moves into each of `lists` the nearby items that it suits better than their own lists.
+    pub fn move_nearby_items(&mut self, level: usize, lists: &[u32]) {
+        for plan in self.map_chunks(lists, 1, |lists| self.plan_arrivals(level, lists)) {
+            // Every item already has an entry, so one that does not fit can stay where it is.
+            self.apply_plan(level, &plan, false);
+        }
+    }
+
+    fn plan_arrivals(&self, level: usize, lists: &[u32]) -> Plan {
         let (tree, layer, state) = (
             self.tree,
             &self.tree.layers[level],
             &self.state.layers[level],
         );
+        let planner = self.create_planner(level, &state.live_lists);
         let (mut plan, mut descent) = (Plan::default(), Descent::default());
         let (mut centroid, mut candidates) =
             (vec![0.0; tree.get_dimension()], Candidates::default());
@@ -343,12 +425,12 @@ impl Writer<'_> {
             descent
                 .scanner
                 .set_query(tree, &centroid, Scoring::SquaredDistance);
-            descent.start(tree, Some(layer.get_band(list)));
+            descent.start_for_level(tree, level, Some(layer.get_band(list)));
             Descent::find_lists(
                 std::slice::from_mut(&mut descent),
                 tree,
                 level,
-                [NEIGHBOR_BEAM, self.get_parent_count(level)],
+                [NEIGHBOR_BEAM, planner.get_parent_count(level)],
             );
             descent.lists.retain_from(0, |neighbor| {
                 neighbor != list && state.live_lists.contains(neighbor)
@@ -379,7 +461,8 @@ impl Writer<'_> {
             for location in items.iter().flat_map(|&item| state.iter_locations(item)) {
                 layer.prefetch_header(location.get_list());
             }
-            self.plan_items(level, &items, &mut plan, |_, descents, _| {
+            let items = Vec::from_iter(items.iter().map(|&item| (item, state.get_locations(item))));
+            planner.plan_items(level, &items, &mut plan, |_, descents, _| {
                 for descent in descents {
                     descent.lists.reset(f32::INFINITY);
                     descent.lists.push(0.0, list);
@@ -390,7 +473,7 @@ impl Writer<'_> {
     }
 
     /// Adds the planned entries that are still valid, and returns the missing entries that did not fit.
-    pub fn apply_plan(&mut self, level: usize, plan: &Plan, is_new_data: bool) -> Vec<Overflow> {
+    fn apply_plan(&mut self, level: usize, plan: &Plan, is_new_data: bool) -> Vec<Overflow> {
         let layer = &self.tree.layers[level];
         self.register_rows(&plan.hashes);
         let mut overflow = plan.unplaced_items.clone();

@@ -1,4 +1,4 @@
-//! Replacing lists: splits, merges, new centroids, and the reassignment that follows them.
+//! Replacing lists: splits, merges, and the reassignment that follows them.
 //!
 //! A list's centroid never changes, because its entries are encoded against it. A rebuild writes
 //! new lists, links them into the layer above, and only then retires the old list.
@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use tidegate_kernels::{AtomicLine, Centroid, LANE_COUNT, Residual, compute_squared_l2};
+use rustc_hash::FxHashSet;
+use tidegate_kernels::{AtomicLine, Centroid, LANE_COUNT, Residual};
 
 use super::clustering::Vectors;
 use super::layer::{Band, Layer, Location};
@@ -23,10 +24,6 @@ const CENTROID_DISPLACEMENT_RATIO: f32 = 0.9;
 
 /// The weight in a centroid of a row whose other list is nearer.
 const SECONDARY_WEIGHT: f32 = 0.02;
-
-/// A centroid is replaced if its squared distance from the mean of its rows is this many times the
-/// variance of that mean. Without drift, the ratio is near 2 once all rows have been replaced.
-const MIN_DRIFT_RATIO: f32 = 2.7;
 
 /// Fewer new lists are written faster than the thread pool wakes up.
 const MIN_PARALLEL_IMAGE_COUNT: usize = 32;
@@ -47,8 +44,10 @@ pub(super) struct ListImage {
     band: Band,
     /// The entries to reserve blocks for, if that is more than the members.
     capacity: usize,
+    /// Its share of [`ListState::new_entry_count`] of the list that it replaces.
+    new_entry_count: u16,
     pub members: Vec<Member>,
-    words: Vec<u32>,
+    pub words: Vec<u32>,
     squared_norms: Vec<f32>,
 }
 
@@ -59,6 +58,7 @@ impl ListImage {
             centroid,
             band,
             capacity,
+            new_entry_count: 0,
             members: Vec::new(),
             words: Vec::new(),
             squared_norms: Vec::new(),
@@ -82,18 +82,21 @@ impl ListImage {
     }
 
     /// Makes the entries that [`Self::write`] gives `list` the current ones of their items.
-    fn record(&self, state: &mut LayerState, list: u32) {
-        let mut positions = PositionSet::default();
+    fn record_locations(&self, state: &mut LayerState, list: u32) {
         for (position, &(item, source)) in self.members.iter().enumerate() {
             if let Some(&(item, _)) = self.members.get(position + 4 * PREFETCH_DISTANCE) {
                 state.prefetch_locations(item);
             }
-            positions.insert(position);
             state.replace_location(item, source, Location::new(list, position));
         }
+    }
+
+    /// Makes `list` live, with the entries that [`Self::write`] gives it.
+    fn record_list(&self, state: &mut LayerState, list: u32) {
         state.lists[list as usize] = ListState {
-            occupied: positions,
+            occupied: PositionSet::from_end(self.members.len()),
             size: self.members.len() as u16,
+            new_entry_count: self.new_entry_count,
             ..ListState::default()
         };
         state.lists[list as usize].reset_min_size();
@@ -141,55 +144,29 @@ impl Writer<'_> {
         self.rebuild_lists(level, &rebuilds.collect::<Vec<_>>());
     }
 
-    /// Merges or rebuilds some of the lists that are due, and returns whether more are.
-    pub fn rebuild_due_lists(&mut self) -> bool {
+    /// Dissolves some of the lists that have become small, or else frees some memory. Returns whether
+    /// more is due.
+    pub fn maintain_lists(&mut self) -> bool {
         let max_count = 8 * self.get_step_scale();
         for level in 0..LEVEL_COUNT {
-            let stale_lists = self.state.layers[level].take_stale_lists(max_count);
-            let rebuilds = stale_lists
-                .into_iter()
-                .filter(|&list| level > 0 || self.has_drifted(list))
-                .map(|list| self.create_rebuild(level, list, Vec::new()));
-            self.rebuild_lists(level, &rebuilds.collect::<Vec<_>>());
-
             let small_lists = self.state.layers[level].take_small_lists(max_count);
-            self.merge_lists(level, &small_lists);
+            self.dissolve_lists(level, &small_lists);
         }
-        self.reclaim();
-        (self.state.layers.iter())
-            .any(|state| !state.small_lists.is_empty() || state.rebuild_credit > 0.0)
+        self.state
+            .layers
+            .iter()
+            .any(|state| !state.small_lists.is_empty())
+            || (0..LEVEL_COUNT).any(|level| self.advance_sweep(level))
     }
 
-    /// Returns whether the mean of the primary rows of `list` is farther from its centroid than
-    /// sampling noise explains.
-    fn has_drifted(&self, list: u32) -> bool {
-        let slots = self.list_primary_slots(list);
-        if slots.len() < 2 {
-            return true;
-        }
-        let (values, dimension) = (self.load_vectors(0, &slots), self.tree.get_dimension());
-        let mean = Vectors {
-            values: &values,
-            dimension,
-        }
-        .compute_mean(&Vec::from_iter(0..slots.len()));
-        let square_sum: f32 = values
-            .chunks(dimension)
-            .map(|vector| compute_squared_l2(vector, &mean))
-            .sum();
-        let variance_of_mean = square_sum / (slots.len() * (slots.len() - 1)) as f32;
-        self.tree.layers[0]
-            .get_centroid(list)
-            .compute_squared_l2(&mean)
-            > MIN_DRIFT_RATIO * variance_of_mean
-    }
-
-    /// Returns the rows of `list` that have no entry in a nearer list.
-    pub fn list_primary_slots(&self, list: u32) -> Vec<u32> {
-        let members = self.get_members(0, list);
-        let pairs = members.iter().zip(self.find_primary_members(0, &members));
+    /// Returns the items of `list` that have no entry in a nearer list.
+    pub fn list_primary_items(&self, level: usize, list: u32) -> Vec<u32> {
+        let members = self.get_members(level, list);
+        let pairs = members
+            .iter()
+            .zip(self.find_primary_members(level, &members));
         pairs
-            .filter_map(|(&(slot, _), is_primary)| is_primary.then_some(slot))
+            .filter_map(|(&(item, _), is_primary)| is_primary.then_some(item))
             .collect()
     }
 
@@ -203,6 +180,7 @@ impl Writer<'_> {
 
     /// Unlinks a closed list whose items are all reachable through other lists.
     fn retire_list(&mut self, level: usize, list: u32) {
+        self.state.layers[level].training.forget_list(list);
         if level + 1 < LEVEL_COUNT {
             self.take_locations(level + 1, list)
                 .for_each(|location| self.retire_entry(level + 1, location));
@@ -212,19 +190,51 @@ impl Writer<'_> {
             .push(DeferredStep::HideList { level, list });
     }
 
-    fn merge_lists(&mut self, level: usize, lists: &[u32]) {
+    /// Replaces `list` by an equal one with another number and other blocks.
+    pub fn relocate_list(&mut self, level: usize, list: u32) {
+        let (layer, mut words) = (&self.tree.layers[level], Vec::new());
+        let mut image = ListImage::new(
+            layer.get_band(list),
+            vec![0.0; self.tree.get_dimension()],
+            0,
+        );
+        layer.get_centroid(list).read(&mut image.centroid);
+        image.members = self.get_members(level, list);
+        for &(_, location) in &image.members {
+            layer.read_entry(layer.locate_entry(location), &mut words);
+            image.words.extend(&words);
+        }
+        self.close_list(level, list);
+        self.add_lists(level, &[image]);
+        self.retire_list(level, list);
+    }
+
+    /// Places the items of `lists` in other lists, and retires `lists`.
+    pub fn dissolve_lists(&mut self, level: usize, lists: &[u32]) {
         let mut items = Vec::new();
-        for &list in lists {
-            for (item, location) in self.get_members(level, list) {
-                self.state.layers[level].replace_location(item, location, Location::NONE);
+        let members = self.map_chunks(lists, 8, |lists| {
+            Vec::from_iter(lists.iter().flat_map(|&list| self.get_members(level, list)))
+        });
+        let state = &mut self.state.layers[level];
+        for members in members
+            .iter()
+            .flat_map(|members| members.chunks(4 * PREFETCH_DISTANCE))
+        {
+            members
+                .iter()
+                .for_each(|member| state.prefetch_locations(member.0));
+            for &(item, location) in members {
+                state.replace_location(item, location, Location::NONE);
                 items.push(item);
             }
-            self.close_list(level, list);
         }
-        items.sort_unstable();
-        items.dedup();
-        self.insert_items(level, &items);
+        lists.iter().for_each(|&list| self.close_list(level, list));
+        // Items stay in the order of their lists, so consecutive ones read the same centroids.
+        let mut seen_items = FxHashSet::with_capacity_and_hasher(items.len(), Default::default());
+        items.retain(|&item| seen_items.insert(item));
+        self.insert_items(level, &items, false);
         lists.iter().for_each(|&list| self.retire_list(level, list));
+        self.reclaim();
     }
 
     fn rebuild_lists(&mut self, level: usize, rebuilds: &[Rebuild]) {
@@ -253,13 +263,9 @@ impl Writer<'_> {
         }
         displaced_items.sort_unstable();
         displaced_items.dedup();
-        let mut plans = self.plan_best_lists_in_parallel(level, &displaced_items);
-        plans.extend(self.map_chunks(&new_lists, 1, |lists| self.plan_arrivals(level, lists)));
-        for plan in plans {
-            // Every item already has an entry, so one that does not fit can stay where it is.
-            self.apply_plan(level, &plan, false);
-        }
-        self.reclaim();
+        // Every item already has an entry, so one that does not fit can stay where it is.
+        self.place_items(level, &displaced_items, false);
+        self.move_nearby_items(level, &new_lists);
     }
 
     /// Returns the replacement lists, and the items that another list may now suit better.
@@ -283,18 +289,16 @@ impl Writer<'_> {
             let entries = cluster
                 .iter()
                 .map(|&index| (members[index], vectors.get_vector(index)));
-            let image = self.encode_list(
-                level,
-                rebuild.band,
-                vectors.compute_weighted_mean(&cluster, |index| {
-                    if are_primary[index] {
-                        1.0
-                    } else {
-                        SECONDARY_WEIGHT
-                    }
-                }),
-                entries,
-            );
+            let get_weight = |index: usize| {
+                if are_primary[index] {
+                    1.0
+                } else {
+                    SECONDARY_WEIGHT
+                }
+            };
+            let mean = vectors.compute_weighted_mean(&cluster, get_weight);
+            let centroid = vectors.round_centroid(&cluster, mean);
+            let image = self.encode_list(level, rebuild.band, centroid, entries);
             for (&(item, source), &squared_norm) in image.members.iter().zip(&image.squared_norms) {
                 let tolerance = if level == 0 {
                     ROW_DISPLACEMENT_RATIO
@@ -309,6 +313,13 @@ impl Writer<'_> {
                 }
             }
             images.push(image);
+        }
+        if let Some(list) = rebuild.old_list {
+            let count =
+                self.state.layers[level].lists[list as usize].new_entry_count / images.len() as u16;
+            images
+                .iter_mut()
+                .for_each(|image| image.new_entry_count = count);
         }
         (images, displaced_items)
     }
@@ -330,7 +341,8 @@ impl Writer<'_> {
         let is_primary = |(&(_, location), other): (&Member, Option<Location>)| {
             other.is_none_or(|other| {
                 location != Location::NONE
-                    && (get_norm(location), location.0) < (get_norm(other), other.0)
+                    && (get_norm(location), location.get_list())
+                        < (get_norm(other), other.get_list())
             })
         };
         members.iter().zip(other_entries).map(is_primary).collect()
@@ -364,8 +376,43 @@ impl Writer<'_> {
 
     /// Writes `images` into unused lists, links those into the layer above, and returns them.
     pub fn add_lists(&mut self, level: usize, images: &[ListImage]) -> Vec<u32> {
+        let lists = self.write_lists(level, images);
+        if level + 1 < LEVEL_COUNT {
+            self.insert_items(level + 1, &lists, true);
+        }
+        lists
+    }
+
+    /// Does the same without linking them.
+    pub fn write_lists(&mut self, level: usize, images: &[ListImage]) -> Vec<u32> {
+        let lists = self.fill_lists(level, images, |state, lists| {
+            let pairs = images.iter().zip(lists);
+            pairs.for_each(|(image, &list)| image.record_locations(state, list));
+        });
+        if level == 0 {
+            images
+                .iter()
+                .flat_map(|image| &image.members)
+                .for_each(|&(slot, _)| self.link_copy_set(slot));
+        }
+        lists
+    }
+
+    /// Writes `images` into unused lists, and returns those. Meanwhile `record_locations` must make
+    /// their entries the current ones of their items.
+    pub fn fill_lists(
+        &mut self,
+        level: usize,
+        images: &[ListImage],
+        record_locations: impl FnOnce(&mut LayerState, &[u32]),
+    ) -> Vec<u32> {
         let (layer, state) = (&self.tree.layers[level], &mut self.state.layers[level]);
-        let take_list = |_| (state.unused_lists.pop()).unwrap_or_else(|| layer.allocate_list());
+        let take_list = |_| {
+            state
+                .unused_lists
+                .pop_first()
+                .unwrap_or_else(|| layer.allocate_list())
+        };
         let lists: Vec<u32> = images.iter().map(take_list).collect();
         lists
             .iter()
@@ -381,9 +428,10 @@ impl Writer<'_> {
         }));
         let write_image =
             |index: usize| images[index].write(layer, lists[index], runs[index].clone());
-        let mut record_images = || {
+        let record_images = || {
+            record_locations(state, &lists);
             let pairs = images.iter().zip(&lists);
-            pairs.for_each(|(image, &list)| image.record(state, list));
+            pairs.for_each(|(image, &list)| image.record_list(state, list));
         };
         match self.context.thread_pool {
             Some(pool) if images.len() >= MIN_PARALLEL_IMAGE_COUNT => {
@@ -397,15 +445,7 @@ impl Writer<'_> {
                 record_images();
             }
         }
-        if level == 0 {
-            images
-                .iter()
-                .flat_map(|image| &image.members)
-                .for_each(|&(slot, _)| self.link_copy_set(slot));
-        }
-        if level + 1 < LEVEL_COUNT {
-            self.insert_items(level + 1, &lists);
-        }
+        self.state.image.record_new_lists(level, &lists);
         lists
     }
 }

@@ -36,6 +36,10 @@ impl<T> DeferredSteps<T> {
         self.open.push(step);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.closed.is_empty()
+    }
+
     /// Returns the oldest steps if their grace period is over. It never waits.
     pub fn pop_ready(&mut self, epochs: &Epochs) -> Option<Vec<T>> {
         if !self.open.is_empty() {

@@ -2,10 +2,10 @@
 
 use smallvec::SmallVec;
 use tidegate_kernels::{
-    Candidates, ListQuery, QuantizedQuery, ScannedList, ScoreFormula, prefetch,
+    Candidates, Centroid, ListQuery, QuantizedQuery, ScannedList, ScoreFormula, prefetch,
 };
 
-use super::layer::{Layer, Location, Summary};
+use super::layer::{LOCATION_STRIDE, Layer, Summary};
 use super::tree::Tree;
 
 /// The candidates whose refinements are requested ahead of those being scored.
@@ -71,6 +71,9 @@ pub(super) struct Scanner {
     quantized_query: QuantizedQuery,
     scoring: Scoring,
     centroid_scores: Vec<f32>,
+    summaries: Vec<Summary>,
+    /// The standard error of each candidate of the last scan, if its codes are split.
+    pub standard_errors: Vec<f32>,
 }
 
 impl Scanner {
@@ -79,7 +82,9 @@ impl Scanner {
         self.scoring = scoring;
         self.query.set(query, scoring != Scoring::NegatedDot);
         if scoring != Scoring::NegatedDot {
-            (tree.layers[0].quantized_centroids).encode_query(query, &mut self.quantized_query);
+            tree.layers[0]
+                .quantized_centroids
+                .encode_query(query, &mut self.quantized_query);
         }
     }
 
@@ -111,26 +116,24 @@ impl Scanner {
         let mut scores = std::mem::take(&mut self.centroid_scores);
         scores.resize(lists.len(), 0.0);
         let get_centroid = |index: usize| {
-            (lists.get(index + 2)).inspect(|&&list| prefetch(layer.get_centroid(list).lines));
+            lists
+                .get(index + 2)
+                .inspect(|&&list| prefetch(layer.get_centroid(list).lines));
             layer.get_centroid(lists[index])
         };
         if self.scoring == Scoring::NegatedDot {
-            let band_weight = [0.0, LIST_BAND_WEIGHT, GROUP_BAND_WEIGHT][level]
+            let band_weight = [0.0, LIST_BAND_WEIGHT, GROUP_BAND_WEIGHT][level.min(2)]
                 * self.query.get_squared_norm().sqrt();
             for (index, score) in scores.iter_mut().enumerate() {
                 *score = -get_centroid(index).compute_dot(vector)
                     - band_weight * layer.get_band(lists[index]).get_norm();
             }
         } else if is_exact {
-            for (index, score) in scores.iter_mut().enumerate() {
-                *score = get_centroid(index).compute_squared_l2(vector);
-            }
+            Centroid::compute_squared_distances(vector, &mut scores, get_centroid);
         } else {
-            (layer.quantized_centroids).estimate_distances(
-                &self.quantized_query,
-                lists,
-                &mut scores,
-            );
+            layer
+                .quantized_centroids
+                .estimate_distances(&self.quantized_query, lists, &mut scores);
             for (index, score) in scores.iter_mut().enumerate() {
                 if self.is_close(*score) {
                     *score = get_centroid(index).compute_squared_l2(vector);
@@ -167,31 +170,30 @@ impl Scanner {
             Scoring::DistanceChange => (0.0, -2.0),
         };
         self.compute_centroid_scores(tree, scan.level, scan.lists, scan.has_exact_centroids);
+        let mut summaries = std::mem::take(&mut self.summaries);
+        summaries.clear();
+        summaries.extend(scan.lists.iter().map(|&list| layer.get_summary(list)));
+        // A list that is pushed is built on the stack, and copying it waits for those stores.
         let mut lists = SmallVec::<[ScannedList; 128]>::new();
-        let mut summaries = SmallVec::<[Summary; 128]>::new();
-        lists.reserve(scan.lists.len());
-        for (&list, &constant) in scan.lists.iter().zip(&self.centroid_scores) {
-            let summary = layer.get_summary(list);
-            if is_split {
-                summaries.push(summary);
+        lists.resize(scan.lists.len(), ScannedList::default());
+        for (rank, (list, &summary)) in lists.iter_mut().zip(&summaries).enumerate() {
+            let constant = self.centroid_scores[rank];
+            list.blocks = layer.get_used_blocks(summary);
+            // Refinement needs the rank of each candidate's list.
+            list.first_item = if is_split {
+                (rank * LOCATION_STRIDE) as u32
+            } else {
+                summary.get_entry(0).0
+            };
+            list.formula = ScoreFormula {
+                constant,
+                linear: -scan_margin * self.compute_error_scale(constant),
+                quadratic,
+                dot_factor,
+            };
+            if self.is_close(constant) {
+                list.centroid = Some(layer.get_centroid(scan.lists[rank]));
             }
-            let linear = -scan_margin * self.compute_error_scale(constant);
-            lists.push(ScannedList {
-                blocks: layer.get_used_blocks(summary),
-                // Refinement needs the rank of each candidate's list.
-                first_item: if is_split {
-                    Location::new(lists.len() as u32, 0).0
-                } else {
-                    summary.get_entry(0).0
-                },
-                formula: ScoreFormula {
-                    constant,
-                    linear,
-                    quadratic,
-                    dot_factor,
-                },
-                centroid: self.is_close(constant).then(|| layer.get_centroid(list)),
-            });
         }
         if scan.may_miss {
             self.query
@@ -204,7 +206,19 @@ impl Scanner {
             self.refine_scores(layer, &lists, &summaries, scan.margin, candidates);
             candidates.drop_above_limit();
             candidates.keep_best(scan.candidate_count);
+            self.resolve_candidates(layer, &summaries, candidates);
         }
+        self.summaries = summaries;
+    }
+
+    /// Returns where the last scan found each of its lists.
+    pub fn get_summaries(&self) -> &[Summary] {
+        &self.summaries
+    }
+
+    /// Returns the positions that the last scan read.
+    pub fn count_entries(&self) -> usize {
+        self.summaries.iter().map(|list| list.get_length()).sum()
     }
 
     /// Replaces the scores that a scan of `lists` gave by those of the whole codes, with `margin`.
@@ -216,9 +230,9 @@ impl Scanner {
         margin: f32,
         candidates: &mut Candidates,
     ) {
-        let get_rank = |item: u32| Location(item).get_list() as usize;
+        let get_rank = |item: u32| item as usize / LOCATION_STRIDE;
         let get_entry =
-            |item: u32| summaries[get_rank(item)].get_entry(Location(item).get_position());
+            |item: u32| summaries[get_rank(item)].get_entry(item as usize % LOCATION_STRIDE);
         let (scores, items) = candidates.get_scores_mut();
         let prefetch_from = |start: usize| {
             let batch = items.iter().skip(start).take(REFINEMENT_PREFETCH_DISTANCE);
@@ -248,6 +262,25 @@ impl Scanner {
                 )
             },
         );
-        (candidates.get_items_mut().iter_mut()).for_each(|item| *item = get_entry(*item).0);
+    }
+
+    /// Replaces the location of each refined candidate by its entry, and records its standard error.
+    fn resolve_candidates(
+        &mut self,
+        layer: &Layer,
+        summaries: &[Summary],
+        candidates: &mut Candidates,
+    ) {
+        let unit_error = layer.format.get_standard_error();
+        self.standard_errors.clear();
+        for item in candidates.get_items_mut() {
+            let rank = *item as usize / LOCATION_STRIDE;
+            let entry = summaries[rank].get_entry(*item as usize % LOCATION_STRIDE);
+            let error_scale = self.compute_error_scale(self.centroid_scores[rank]);
+            // `max` replaces the NaN of an entry that was removed since the scan.
+            self.standard_errors
+                .push(unit_error * error_scale * layer.get_residual_norm(entry).max(0.0));
+            *item = entry.0;
+        }
     }
 }

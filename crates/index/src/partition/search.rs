@@ -5,20 +5,37 @@ use std::cell::RefCell;
 use smallvec::SmallVec;
 use tidegate_core::Metric;
 use tidegate_kernels::{Candidates, LANE_COUNT, compute_dot};
+use tidegate_store::Slot;
+use tidegate_store::disk::has_read_ended;
 
 use super::descent::Descent;
+use super::estimates::{Estimate, Estimates};
 use super::exact_matches::VectorHash;
-use super::filtering::{estimate_local_fraction, read_slots};
+use super::filtering::{estimate_local_fraction, extract_copy_sets, read_slots};
 use super::hit_ranks::HitRanks;
 use super::layer::{Band, Entry};
+use super::outliers::Outliers;
 use super::scaling::QueryScale;
 use super::scanner::{LIST_BAND_WEIGHT, Scan, Scanner, Scoring};
 use super::tree::{TOP_LEVEL, Tree};
-use crate::stopping::{MIN_LIST_COUNT, StoppingRule, compute_min_list_count};
+use crate::search_cost::record_entries;
+use crate::stopping::{FixedWork, HitGaps, Progress, StoppingRule};
 use crate::vector_index::{IndexQuery, Reranker};
 
+/// The lists of the first round, which are the unit of work.
+const FIRST_ROUND_LENGTH: usize = 20;
+const MIN_ROUND_LENGTH: usize = 4;
+
+/// The first round suffices for this many outliers. The work for more grows with their square root.
+const OUTLIERS_PER_ROUND: f32 = 4_000.0;
+
+/// A reference search scans this many times the lists that it took to find its hits.
+const REFERENCE_LIST_RATIO: f32 = 8.0;
+/// Its lists are within this range, per fourth root of the number of lists.
+const REFERENCE_LIST_FACTORS: [f32; 2] = [64.0, 1_024.0];
+
 /// The groups that are scanned for each list, and besides those.
-const GROUPS_PER_LIST: f32 = 0.45;
+const GROUPS_PER_LIST: f32 = 0.35;
 const BASE_GROUP_COUNT: f32 = 14.0;
 
 /// More groups are scanned until they have this many lists for each one to scan.
@@ -32,16 +49,18 @@ const COSINE_ROUTING_SCALE: f32 = 1.4;
 /// factor is not used within this squared distance of a centroid of the top layer.
 const MIN_SCALED_ROUTING_DISTANCE: f32 = 0.05;
 
-/// The routing scale also lowers the ratio of a hit's distance to a list's. This one does the same under
-/// `l2`, so that one effort costs about the same under both metrics.
-const L2_HIT_DISTANCE_SCALE: f32 = 0.87;
-
 /// Under `dot`, the best list sets the unit of distances only if its norm is at most this many times
 /// the last hit's. Adjacent bands differ by a factor of 1.41.
 const MAX_HIT_NORM_RATIO: f32 = 1.5;
 
+/// Under `dot`, the features do not distinguish lower cosines of the last hit.
+const MIN_HIT_COSINE: f32 = 0.01;
+
 /// A row is scored exactly if its estimate is within this many standard errors of the result.
 const ERROR_MARGIN: f32 = 1.6;
+
+/// Exact scores are a smaller part of a longer search, so its strictness grows with this power of its work.
+const STRICTNESS_EXPONENT: f32 = 0.25;
 
 /// With the full margin, the large errors of split codes would make one query in seven retry.
 const COARSE_MARGIN_REDUCTION: f32 = 1.2;
@@ -55,6 +74,13 @@ const CANDIDATES_PER_HIT: f32 = 8.0;
 const RERANK_BATCH_VALUE_COUNT: usize = 8_192;
 const MIN_RERANK_BATCH_LENGTH: usize = 20;
 const MAX_RERANK_BATCH_LENGTH: usize = 40;
+
+/// The rows for each hit in a batch of disk reads, before and after there are `k` hits.
+const FIRST_COLD_BATCH_RATIO: f32 = 1.4;
+const LATER_COLD_BATCH_RATIO: f32 = 0.8;
+
+/// A disk read costs more than the lists that make up for a narrower margin.
+const COLD_MARGIN_REDUCTION: f32 = 0.2;
 
 /// A result this many standard errors worse than the best dropped candidate means that too few were
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
@@ -83,8 +109,10 @@ struct Scratch {
     /// The entries that a round found, and those of them that are being reranked.
     rows: Candidates,
     batch: Candidates,
-    slots: Vec<u32>,
+    estimates: Estimates,
+    slots: Vec<Slot>,
     hit_ranks: HitRanks,
+    hit_distances: Vec<f64>,
 }
 
 impl Scratch {
@@ -94,17 +122,31 @@ impl Scratch {
 }
 
 thread_local! {
-    static SCRATCH: RefCell<Scratch> = RefCell::default();
+    /// One for an index of outliers, and one for the search that consults it.
+    static SCRATCHES: [RefCell<Scratch>; 2] = Default::default();
 }
 
-pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dyn Reranker) {
+pub(super) fn search_tree(
+    tree: &Tree,
+    outliers: Option<&Outliers>,
+    query: &IndexQuery<'_>,
+    rule: &mut dyn StoppingRule,
+    reranker: &mut dyn Reranker,
+) {
     let _epoch = tree.epochs.pin();
-    SCRATCH.with_borrow_mut(|scratch| {
+    SCRATCHES.with(|scratches| {
+        let scratch = &mut *scratches[usize::from(outliers.is_some())].borrow_mut();
         scratch.hit_ranks.clear();
+        scratch.estimates.clear();
         scratch.vector.resize(tree.get_dimension(), 0.0);
         let scale = QueryScale::new(tree, query.vector);
+        let rounded_hash = reranker.get_rounded_query().map(|vector| {
+            tree.rotate_scaled(vector, scale.vector_factor, &mut scratch.vector);
+            VectorHash::new(&scratch.vector)
+        });
         tree.rotate_scaled(query.vector, scale.vector_factor, &mut scratch.vector);
-        let (exact_matches, hash) = (tree.exact_matches.load(), VectorHash::new(&scratch.vector));
+        let hash = rounded_hash.unwrap_or_else(|| VectorHash::new(&scratch.vector));
+        let exact_matches = tree.exact_matches.load();
         exact_matches.prefetch_bucket(hash);
         let mut search = Search {
             tree,
@@ -113,19 +155,26 @@ pub(super) fn search_tree(tree: &Tree, query: &IndexQuery<'_>, reranker: &mut dy
             scratch,
             hit_rank: query.k as f32 / query.match_fraction,
             distance_factor: scale.distance_factor,
+            strictness: rule.get_strictness(),
+            needs_final_hits: rule.needs_final_hits(),
+            is_outlier: false,
             requested_group_count: 0,
-            recent_slots: [u32::MAX; RECENT_SLOT_COUNT],
+            recent_slots: [Slot::NONE; RECENT_SLOT_COUNT],
         };
-        search.run_rounds();
+        search.run_rounds(outliers, rule);
+        search.rerank_postponed_rows();
         for slot in exact_matches.find_slots(hash) {
-            if query.allowed_slots.is_none_or(|slots| slots.contains(slot)) {
-                reranker.rerank(&[slot]);
+            if query
+                .allowed_slots
+                .is_none_or(|slots| slots.contains(Slot(slot)))
+            {
+                reranker.rerank(&[Slot(slot)]);
             }
         }
     });
 }
 
-/// Converts the scores of rows and of lists to the distances that the stopping rule compares.
+/// Converts the scores of rows and of lists to the distances that the features compare.
 #[derive(Clone, Copy)]
 enum RoutingDistances {
     L2,
@@ -145,7 +194,7 @@ impl RoutingDistances {
     fn convert_bound(self, bound: f32) -> (f32, f32) {
         const SCALE: f32 = COSINE_ROUTING_SCALE;
         match self {
-            Self::L2 => (L2_HIT_DISTANCE_SCALE * bound, 0.0),
+            Self::L2 => (bound, 0.0),
             Self::Cosine => ((SCALE - 1.0).powi(2) + SCALE * bound, 0.0),
             Self::Dot { .. } if bound == f32::INFINITY => (bound, 0.0),
             Self::Dot {
@@ -164,6 +213,10 @@ impl RoutingDistances {
     }
 }
 
+fn compute_error_margin(strictness: f32) -> f32 {
+    ERROR_MARGIN + 0.4 * strictness.log2()
+}
+
 struct Search<'a> {
     tree: &'a Tree,
     query: &'a IndexQuery<'a>,
@@ -173,22 +226,25 @@ struct Search<'a> {
     hit_rank: f32,
     /// Converts an exact distance to the units of the tree.
     distance_factor: f64,
+    /// See [`StoppingRule::get_strictness`].
+    strictness: f32,
+    /// See [`StoppingRule::needs_final_hits`].
+    needs_final_hits: bool,
+    /// See [`Progress::is_outlier`].
+    is_outlier: bool,
     requested_group_count: usize,
     /// A direct-mapped cache of the slots that were submitted.
-    recent_slots: [u32; RECENT_SLOT_COUNT],
+    recent_slots: [Slot; RECENT_SLOT_COUNT],
 }
 
 impl Search<'_> {
     /// Scans lists until the stopping rule or the reranker ends the search.
-    fn run_rounds(&mut self) {
+    fn run_rounds(&mut self, outliers: Option<&Outliers>, rule: &mut dyn StoppingRule) {
         let (tree, query, layer) = (self.tree, self.query, &self.tree.layers[0]);
-        let rule = StoppingRule::new(query.effort, layer.get_list_count() as usize);
         let is_scaled = self.start_descent();
-        let first_length = rule.get_first_round_length();
-        while self.widen_descent(first_length) {}
-        self.scratch.descent.take_lists(tree, 0, first_length);
-        // The nearest lists come first, so that few later entries pass the limit of the candidates.
-        self.scratch.descent.lists.sort_roughly();
+        if !self.take_lists(FIRST_ROUND_LENGTH) {
+            return;
+        }
         if let Some(filter) = query.allowed_slots {
             let lists = self.scratch.descent.lists.get_items();
             self.hit_rank = query.k as f32 / estimate_local_fraction(layer, lists, filter);
@@ -197,42 +253,50 @@ impl Search<'_> {
             }
         }
         let distances = self.create_routing_distances(is_scaled);
-        let boundary_score = self.find_boundary_score();
-        if tree.metric == Metric::Dot {
-            self.scan_bands(first_length);
+        if let Some(outliers) = outliers {
+            self.search_outliers(outliers);
         }
-        let mut scanned_count = 0;
+        if tree.metric == Metric::Dot {
+            self.scan_bands((FIRST_ROUND_LENGTH as f32 * self.strictness) as usize);
+        }
+        let mut is_first_scan = true;
         loop {
-            let mut is_first_scan = scanned_count == 0;
             while !self.scan_lists(std::mem::take(&mut is_first_scan)) {
                 self.hit_rank *= RETRY_GROWTH;
-                if !self.reranker.accept_rank(self.hit_rank) {
+                if has_read_ended() || !self.reranker.accept_rank(self.hit_rank) {
                     return;
                 }
             }
-            (self.scratch.hit_ranks).add_lists(layer, &self.scratch.descent.lists);
-            scanned_count += self.scratch.descent.lists.get_items().len();
-            match self.plan_round(rule, self.adapt_to_last_hit(distances), scanned_count) {
-                0 => break,
-                length => self.scratch.descent.take_lists(tree, 0, length),
+            let Scratch {
+                hit_ranks,
+                descent,
+                row_scanner,
+                ..
+            } = self.scratch;
+            hit_ranks.finish_round(&descent.lists, row_scanner.get_summaries(), self.reranker);
+            let length = self.plan_round(rule, self.adapt_to_last_hit(distances));
+            if has_read_ended() || !length.is_some_and(|length| self.take_lists(length)) {
+                return;
             }
         }
-        let hit_score = self.convert_distance(self.reranker.find_tenth_distance());
-        let (hit_distance, list_offset) =
-            self.adapt_to_last_hit(distances).convert_bound(hit_score);
-        (self.reranker).record_contrast(
-            f64::from(boundary_score + list_offset)
-                / f64::from(hit_distance.max(f32::MIN_POSITIVE)),
-        );
     }
 
-    /// Returns the score of the last list that every effort scans. The first lists must have been taken.
-    fn find_boundary_score(&self) -> f32 {
-        let mut scores = SmallVec::<[f32; 64]>::from_slice(self.scratch.descent.lists.get_scores());
-        let index = scores.len().min(MIN_LIST_COUNT).checked_sub(1);
-        index.map_or(0.0, |index| {
-            *scores.select_nth_unstable_by(index, f32::total_cmp).1
-        })
+    /// Chooses about `length` lists for the next round, and returns whether any were left.
+    fn take_lists(&mut self, length: usize) -> bool {
+        while self.widen_descent(self.scratch.hit_ranks.get_list_count() + length) {}
+        self.scratch.descent.take_row_lists(self.tree, length);
+        !self.scratch.descent.lists.get_items().is_empty()
+    }
+
+    /// Searches `outliers` if the query is one. The first lists must have been taken.
+    fn search_outliers(&mut self, outliers: &Outliers) {
+        let best_list = self.scratch.descent.lists.get_items()[0];
+        self.is_outlier = outliers.is_outlier(self.tree, &self.scratch.vector, best_list);
+        if let Some(index) = outliers.get_index().filter(|_| self.is_outlier) {
+            let work = self.strictness * (index.get_row_count() as f32 / OUTLIERS_PER_ROUND).sqrt();
+            index.search(self.query, &mut FixedWork(work), self.reranker);
+            self.scratch.hit_ranks.has_outliers = true;
+        }
     }
 
     /// Scans `list_count` lists in the query's direction, in each band whose rows are long enough to be hits.
@@ -264,7 +328,9 @@ impl Search<'_> {
                     .iter()
                     .map(|value| value / query_norm * band.get_norm()),
             );
-            (band_descent.scanner).set_query(tree, routing_vector, Scoring::SquaredDistance);
+            band_descent
+                .scanner
+                .set_query(tree, routing_vector, Scoring::SquaredDistance);
             band_descent.start(tree, Some(band));
             Descent::find_lists(
                 std::slice::from_mut(band_descent),
@@ -327,27 +393,65 @@ impl Search<'_> {
         true
     }
 
-    /// Returns how many lists to scan after `scanned_count`, having scored enough to choose them.
+    /// Returns how many more lists `rule` requires, if any.
     fn plan_round(
         &mut self,
-        rule: StoppingRule,
+        rule: &mut dyn StoppingRule,
         distances: RoutingDistances,
-        scanned_count: usize,
-    ) -> usize {
-        let (hit_distance, list_offset) = distances.convert_bound(self.get_score_bound());
-        let mean_rank = self.scratch.hit_ranks.compute_mean_rank(self.reranker);
-        let min_length = compute_min_list_count(mean_rank).saturating_sub(scanned_count);
-        loop {
-            let frontier = &self.scratch.descent.frontiers[0];
-            let count_lists = |distance| frontier.count_below(distance - list_offset);
-            let length = rule
-                .compute_round_length(scanned_count, hit_distance, count_lists)
-                .max(min_length);
-            let unscanned_count = frontier.get_items().len();
-            if !self.widen_descent(scanned_count + length) {
-                return length.min(unscanned_count);
-            }
-        }
+    ) -> Option<usize> {
+        let (exact_bound, bound) = (
+            self.reranker.get_precise_distance_bound(),
+            self.get_score_bound(),
+        );
+        let Scratch {
+            vector,
+            hit_ranks,
+            hit_distances,
+            descent,
+            ..
+        } = self.scratch;
+        hit_distances.clear();
+        self.reranker.list_distances(hit_distances);
+        let features = bound.is_finite().then(|| {
+            let (hit_distance, list_offset) = distances.convert_bound(bound);
+            // The change of `hit_distance` for each unit of exact distance.
+            let slope = self.distance_factor
+                * match (distances, self.tree.metric) {
+                    (RoutingDistances::Cosine, _) => 2.0 * f64::from(COSINE_ROUTING_SCALE),
+                    (_, Metric::Cosine) => 2.0,
+                    _ => 1.0,
+                };
+            let gaps = HitGaps::new(hit_distances, exact_bound, f64::from(hit_distance) / slope);
+            let distance_unit = match self.tree.metric {
+                Metric::Cosine => 1.0,
+                Metric::L2 => compute_dot(vector, vector) + hit_distance,
+                // `hit_distance` is half the product of the norms, so this is its product with the cosine
+                // of the last hit. Without it, no feature shows a query that is nearly orthogonal to its hits.
+                Metric::Dot => {
+                    hit_distance * (-0.5 * bound / hit_distance).clamp(MIN_HIT_COSINE, 1.0)
+                }
+            };
+            hit_ranks.compute_features(
+                hit_distances.len(),
+                &gaps,
+                [hit_distance, list_offset, distance_unit],
+                &descent.frontiers[0],
+            )
+        });
+        let scale = (self.tree.layers[0].get_list_count() as f32).sqrt().sqrt();
+        let [min_count, max_count] = REFERENCE_LIST_FACTORS.map(|factor| factor * scale);
+        let required_count = hit_ranks.count_required_lists() as f32;
+        let reference_count =
+            required_count + (REFERENCE_LIST_RATIO * required_count).clamp(min_count, max_count);
+        let list_count = hit_ranks.get_list_count() as f32;
+        let growth = rule.plan_round(&Progress {
+            features,
+            hit_distances,
+            is_outlier: self.is_outlier,
+            work: list_count / FIRST_ROUND_LENGTH as f32,
+            reference_work: reference_count / FIRST_ROUND_LENGTH as f32,
+        })?;
+        Some(((list_count * (growth - 1.0)) as usize).max(MIN_ROUND_LENGTH))
     }
 
     /// Returns the conversion of scores for the stopping rule. The first lists must have been taken.
@@ -389,7 +493,8 @@ impl Search<'_> {
         let mut lists = self.scratch.descent.lists.get_items().iter();
         RoutingDistances::Dot {
             norm_product: hit_norm_product,
-            relative_variance: (lists.find(|&&list| layer.get_band(list) == band))
+            relative_variance: lists
+                .find(|&&list| layer.get_band(list) == band)
                 .map_or(relative_variance, |&list| {
                     self.estimate_relative_variance(list)
                 }),
@@ -400,7 +505,10 @@ impl Search<'_> {
     fn estimate_relative_variance(&self, list: u32) -> f32 {
         let layer = &self.tree.layers[0];
         let row_norm = layer.get_band(list).get_norm();
-        let (sum, count) = (layer.get_summary(list).iter_entries().take(LANE_COUNT))
+        let (sum, count) = layer
+            .get_summary(list)
+            .iter_entries()
+            .take(LANE_COUNT)
             .map(|entry| layer.get_residual_norm(entry) / row_norm)
             .filter(|norm| norm.is_finite() && *norm >= 0.0)
             .fold((0.0, 0), |(sum, count), norm| {
@@ -412,20 +520,24 @@ impl Search<'_> {
     /// Scans the lists of a round and reranks their best rows. Returns whether it kept enough
     /// candidates.
     fn scan_lists(&mut self, is_first_scan: bool) -> bool {
-        let (query, layer, bound) = (self.query, &self.tree.layers[0], self.get_score_bound());
+        let (layer, bound) = (&self.tree.layers[0], self.get_score_bound());
+        let is_split = layer.format.get_refinement_word_count() > 0;
         let Scratch {
             descent,
             row_scanner,
             rows,
+            hit_ranks,
             ..
         } = self.scratch;
+        let list_count = hit_ranks.get_list_count() + descent.lists.get_items().len();
+        let work = (list_count as f32 / FIRST_ROUND_LENGTH as f32).max(1.0);
+        let strictness = self.strictness + work.powf(STRICTNESS_EXPONENT) - 1.0;
         let entry_count = (descent.lists.get_items().len() * layer.max_length) as f32;
-        let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * self.hit_rank)
-            * query.effort.max(1.0).sqrt();
-        // More effort trusts the estimates less, so that recall tends to 1.
-        let margin = ERROR_MARGIN + 0.4 * query.effort.log2().max(0.0);
+        let candidate_count =
+            (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * self.hit_rank) * strictness.sqrt();
+        let margin = compute_error_margin(strictness);
         // The first scan of split codes only ranks them, so its narrower margin meets no limit.
-        let is_coarse = layer.format.get_refinement_word_count() > 0 && is_first_scan;
+        let is_coarse = is_split && is_first_scan;
         let scan = Scan {
             level: 0,
             lists: descent.lists.get_items(),
@@ -442,15 +554,85 @@ impl Search<'_> {
         };
         rows.reset(if is_coarse { f32::INFINITY } else { bound });
         row_scanner.run(self.tree, &scan, rows);
+        record_entries(row_scanner.count_entries());
         let (limit, sample_entry) = (rows.get_limit(), rows.get_items().last().copied());
-        self.rerank_rows();
+        let has_enough_candidates = |search: &mut Self| {
+            let bound = search.get_score_bound();
+            let needs_more_candidates = limit < bound
+                && limit
+                    + sample_entry.map_or(0.0, |entry| {
+                        search.compute_retry_margin(Entry(entry), bound)
+                    })
+                    < bound;
+            !needs_more_candidates || candidate_count > entry_count
+        };
+        if !is_split || !self.reranker.is_cold() {
+            self.rerank_rows();
+            return has_enough_candidates(self);
+        }
+        self.collect_estimates(margin);
+        // The unlikely rows wait for the last round, whose bound excludes many of them.
+        self.rerank_estimates(0.0);
+        if !self.needs_final_hits && has_enough_candidates(self) {
+            return true;
+        }
+        self.rerank_postponed_rows();
+        has_enough_candidates(self)
+    }
 
-        let bound = self.get_score_bound();
-        let are_too_few = limit < bound
-            && limit
-                + sample_entry.map_or(0.0, |entry| self.compute_retry_margin(Entry(entry), bound))
-                < bound;
-        !are_too_few || candidate_count > entry_count
+    /// Adds the collected rows, whose scores are lowered by `margin` standard errors, to the estimates.
+    fn collect_estimates(&mut self, margin: f32) {
+        let layer = &self.tree.layers[0];
+        let Scratch {
+            rows,
+            row_scanner,
+            estimates,
+            hit_ranks,
+            ..
+        } = self.scratch;
+        let entries = rows.get_items().iter().map(|&entry| Entry(entry));
+        hit_ranks.add_entries(self.tree, rows.get_items());
+        let scores = rows.get_scores().iter().zip(&row_scanner.standard_errors);
+        estimates.add_estimates(
+            entries
+                .zip(scores)
+                .map(|(entry, (score, &standard_error))| Estimate {
+                    item: layer.get_item(entry),
+                    entry,
+                    score: score + margin * standard_error,
+                    standard_error,
+                }),
+        );
+    }
+
+    fn rerank_postponed_rows(&mut self) {
+        self.rerank_estimates(compute_error_margin(self.strictness) - COLD_MARGIN_REDUCTION);
+    }
+
+    /// Submits the rows whose estimates are within `margin` standard errors of entering the result.
+    fn rerank_estimates(&mut self, margin: f32) {
+        let mut submitted_count = 0;
+        loop {
+            let bound = self.get_score_bound();
+            let ratio = if bound.is_finite() {
+                LATER_COLD_BATCH_RATIO
+            } else {
+                FIRST_COLD_BATCH_RATIO
+            };
+            // Batches grow if the filter rejects many rows, or many lie within the error.
+            let length = ((ratio * self.hit_rank).ceil() as u32 as usize).max(submitted_count / 2);
+            let Scratch {
+                estimates, slots, ..
+            } = self.scratch;
+            slots.clear();
+            slots.extend(estimates.take_batch(bound, margin, length).map(Slot));
+            if slots.is_empty() {
+                return;
+            }
+            submitted_count += slots.len();
+            let copy_sets = extract_copy_sets(slots);
+            self.rerank_slots(copy_sets);
+        }
     }
 
     fn get_scoring(&self) -> Scoring {
@@ -504,12 +686,12 @@ impl Search<'_> {
         let mut error_scale = scanner.compute_error_scale(score) * entry_norm;
         for &list in self.scratch.descent.lists.get_items() {
             // `min` ignores the NaN of a vacant entry.
-            let norm = (layer
+            let norm = layer
                 .get_summary(list)
                 .iter_entries()
-                .take(COMPACTNESS_SAMPLE_LENGTH))
-            .map(|entry| layer.get_residual_norm(entry))
-            .fold(f32::INFINITY, f32::min);
+                .take(COMPACTNESS_SAMPLE_LENGTH)
+                .map(|entry| layer.get_residual_norm(entry))
+                .fold(f32::INFINITY, f32::min);
             if norm < COMPACT_NORM_RATIO * entry_norm {
                 let score = scanner.compute_centroid_scores(self.tree, 0, &[list], true)[0];
                 let max_deviation = scanner.compute_error_scale(score) * norm;
@@ -553,24 +735,30 @@ impl Search<'_> {
             rows.split_off_best(batch_length, batch);
             let copy_sets = read_slots(layer, batch.get_items(), slots);
             hit_ranks.add_entries(self.tree, batch.get_items());
-            // A row has two entries, and both are often candidates.
-            let mut length = 0;
-            for index in 0..slots.len() {
-                let slot = slots[index];
-                slots[length] = slot;
-                let recent_slot = &mut self.recent_slots[slot as usize % RECENT_SLOT_COUNT];
-                length += usize::from(std::mem::replace(recent_slot, slot) != slot);
-            }
-            slots.truncate(length);
-            query
-                .allowed_slots
-                .inspect(|filter| filter.retain_slots(slots));
-            self.reranker.rerank(slots);
-            for item in copy_sets {
-                self.tree
-                    .copy_sets
-                    .rerank_members(item, query.allowed_slots, self.reranker);
-            }
+            self.rerank_slots(copy_sets);
+        }
+    }
+
+    /// Submits the scratch's slots and the members of `copy_sets`, if they pass the filter.
+    fn rerank_slots(&mut self, copy_sets: Vec<u32>) {
+        let (query, slots) = (self.query, &mut self.scratch.slots);
+        // A row has two entries, and both are often candidates.
+        let mut length = 0;
+        for index in 0..slots.len() {
+            let slot = slots[index];
+            slots[length] = slot;
+            let recent_slot = &mut self.recent_slots[slot.to_index() % RECENT_SLOT_COUNT];
+            length += usize::from(std::mem::replace(recent_slot, slot) != slot);
+        }
+        slots.truncate(length);
+        query
+            .allowed_slots
+            .inspect(|filter| filter.retain_slots(slots));
+        self.reranker.rerank(slots);
+        for item in copy_sets {
+            self.tree
+                .copy_sets
+                .rerank_members(item, query.allowed_slots, self.reranker);
         }
     }
 }

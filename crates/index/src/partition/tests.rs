@@ -1,14 +1,15 @@
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use rand::prelude::*;
 
 use super::layer::{Location, MAX_LIST_LENGTH};
+use super::region_vectors::RegionVectors;
 use super::tree::LEVEL_COUNT;
 use super::*;
 use crate::conformance::define_conformance_tests;
 use crate::conformance::fixture::{
     Fixture, TestedIndex, add_noise, generate_centers, generate_data, scale_vector,
 };
+use crate::conformance::{MemoryImage, list_slots};
+use crate::slot_set::BitSet;
 use crate::vector_index::VectorSource;
 
 impl TestedIndex for PartitionIndex {
@@ -24,17 +25,21 @@ impl TestedIndex for PartitionIndex {
         let Generation {
             tree,
             state: writer_state,
-        } = &self.generations.lock().current;
+        } = &*self.generation.lock();
         assert!(writer_state.slots.iter().eq(slots.iter()));
         let is_owner = |&slot: &u32| {
             tree.copy_sets.get_owner(writer_state.copies.get_item(slot)) == Some(slot)
         };
-        let slots = &slots.iter().filter(is_owner).collect();
+        let slots = &slots.iter().map(u32::from).filter(is_owner).collect();
+        let used_lists = writer_state.layers.each_ref().map(|state| {
+            let draining_lists = state.training.draining_lists.iter().copied();
+            BitSet::from_iter(state.live_lists.iter().chain(draining_lists))
+        });
         for level in 0..LEVEL_COUNT {
             let (layer, state) = (&tree.layers[level], &writer_state.layers[level]);
             let items = level
                 .checked_sub(1)
-                .map_or(slots, |below| &writer_state.layers[below].live_lists);
+                .map_or(slots, |below| &used_lists[below]);
             let mut entry_count = 0;
             for item in items.iter() {
                 let locations = state.get_locations(item);
@@ -48,7 +53,7 @@ impl TestedIndex for PartitionIndex {
                     .filter(|&location| location != Location::NONE)
                 {
                     assert!(
-                        state.live_lists.contains(location.get_list())
+                        used_lists[level].contains(location.get_list())
                             && state.lists[location.get_list() as usize]
                                 .occupied
                                 .contains(location.get_position())
@@ -82,7 +87,7 @@ define_conformance_tests!(PartitionIndex);
 
 fn build_fixture(row_count: usize, inserted_count: u32) -> Fixture<PartitionIndex> {
     let mut fixture = Fixture::new(Metric::Cosine, generate_data(32, row_count, |_, _| {}).0);
-    fixture.insert(&(0..inserted_count).collect::<Vec<_>>());
+    fixture.insert(Slot::from_numbers(&(0..inserted_count).collect::<Vec<_>>()));
     fixture
 }
 
@@ -90,29 +95,28 @@ fn build_fixture(row_count: usize, inserted_count: u32) -> Fixture<PartitionInde
 fn concurrent_searches_never_miss_a_row_that_splits_and_merges_move() {
     let fixture = build_fixture(6000, 40);
     let changing: Vec<u32> = (40..6000).collect();
-    let is_done = AtomicBool::new(false);
     std::thread::scope(|scope| {
-        scope.spawn(|| {
+        let writer = scope.spawn(|| {
             for _ in 0..8 {
-                changing
-                    .chunks(50)
-                    .for_each(|slots| fixture.index.insert(slots, fixture.get_context()));
+                changing.chunks(50).for_each(|slots| {
+                    fixture
+                        .index
+                        .insert(Slot::from_numbers(slots), fixture.get_context())
+                });
                 for slots in changing.chunks(50) {
-                    fixture.index.remove(slots, fixture.get_context());
+                    fixture
+                        .index
+                        .remove(Slot::from_numbers(slots), fixture.get_context());
                     fixture.index.maintain(fixture.get_context());
                 }
             }
-            is_done.store(true, Ordering::Release);
         });
-        for slot in (0..40)
-            .cycle()
-            .take_while(|_| !is_done.load(Ordering::Acquire))
-        {
+        for slot in (0..40).cycle().take_while(|_| !writer.is_finished()) {
             // Another vector than the row's own keeps the table of exact matches out of the search.
-            let mut query = fixture.vectors.get_vector(slot).to_vec();
+            let mut query = fixture.vectors.read_vector(Slot(slot)).to_vec();
             query[0] += 1e-3;
-            let hits = fixture.search(&query, 1.0, Some(&SlotSet::from_iter([slot])));
-            assert_eq!(hits.first().map(|hit| hit.1), Some(slot));
+            let hits = fixture.search(&query, Some(1.0), Some(&SlotSet::from_iter([Slot(slot)])));
+            assert_eq!(hits.first().map(|hit| hit.1), Some(Slot(slot)));
         }
     });
     fixture.assert_structure();
@@ -120,17 +124,14 @@ fn concurrent_searches_never_miss_a_row_that_splits_and_merges_move() {
 
 #[test]
 fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
-    assert_paused_search_keeps_its_lists(4000, false);
-    assert_paused_search_keeps_its_lists(5000, true);
-}
-
-fn assert_paused_search_keeps_its_lists(row_count: u32, expects_new_generation: bool) {
-    let mut fixture = build_fixture(row_count as usize, 200);
+    let mut fixture = build_fixture(5000, 200);
     let tree = fixture.index.tree.load_full();
-    let read_lists = |lists: &SlotSet| -> Vec<Vec<u32>> {
+    let read_lists = |lists: &BitSet<u32>| -> Vec<Vec<u32>> {
         let layer = &tree.layers[0];
         let read_list = |list| {
-            (layer.get_summary(list).iter_entries())
+            layer
+                .get_summary(list)
+                .iter_entries()
                 .filter(|&entry| !layer.get_residual_norm(entry).is_nan())
                 .map(|entry| layer.get_item(entry))
                 .collect()
@@ -138,37 +139,43 @@ fn assert_paused_search_keeps_its_lists(row_count: u32, expects_new_generation: 
         lists.iter().map(read_list).collect()
     };
     let epoch = tree.epochs.pin();
-    let lists: SlotSet = fixture.index.generations.lock().current.state.layers[0]
+    let lists: BitSet<u32> = fixture.index.generation.lock().state.layers[0]
         .live_lists
         .iter()
         .collect();
     let before = read_lists(&lists);
-    fixture.insert(&(200..row_count).collect::<Vec<_>>());
+    fixture.insert(Slot::from_numbers(&(200..5000).collect::<Vec<_>>()));
     for (before, after) in before.iter().zip(read_lists(&lists)) {
         assert!(before.iter().all(|slot| after.contains(slot)));
     }
     assert!(
-        fixture.index.generations.lock().current.state.layers[0]
+        fixture.index.generation.lock().state.layers[0]
             .unused_lists
             .is_empty()
     );
 
     drop(epoch);
     fixture.index.maintain(fixture.get_context());
-    if expects_new_generation {
-        assert!(Arc::into_inner(tree).is_some(), "the old lists are freed");
-    } else {
-        assert!(read_lists(&lists).iter().all(Vec::is_empty));
-    }
+    assert!(read_lists(&lists).iter().all(Vec::is_empty));
     fixture.assert_structure();
+}
+
+#[test]
+fn a_fixed_small_share_of_the_lists_reaches_the_recall() {
+    let (rows, queries) = generate_data(64, 30_000, |_, _| {});
+    for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
+        let fixture = Fixture::<PartitionIndex>::build(metric, rows.clone());
+        let recall = fixture.measure_recall_at_work(&queries, Some(3.0));
+        assert!(recall >= 0.95, "recall under {metric:?} is {recall}");
+    }
 }
 
 #[test]
 fn removing_most_rows_frees_their_lists_and_memory() {
     let mut fixture = build_fixture(20_000, 20_000);
     let memory_bytes = fixture.index.get_memory_bytes();
-    fixture.remove(&(200..20_000).collect::<Vec<_>>());
-    let list_count = fixture.index.generations.lock().current.state.layers[0]
+    fixture.remove(&list_slots(200..20_000));
+    let list_count = fixture.index.generation.lock().state.layers[0]
         .live_lists
         .count_slots();
     assert!(list_count <= 400 / 64, "{list_count} lists");
@@ -232,11 +239,13 @@ fn extreme_magnitudes_are_indexed_and_found() {
 #[test]
 fn load_rejects_another_dimension() {
     let fixture = build_fixture(10, 10);
-    let mut saved = Vec::new();
-    fixture.index.save(&mut saved).unwrap();
-    let result =
-        PartitionIndex::new(64, Metric::Cosine).load(&mut &saved[..], &[], fixture.get_context());
-    assert!(result.unwrap_err().to_string().contains("expected [3, 64]"));
+    let image = MemoryImage::from_index(&fixture.index);
+    let result = image.load_index(
+        &PartitionIndex::new(64, Metric::Cosine),
+        &[],
+        &fixture.vectors,
+    );
+    assert!(result.unwrap_err().to_string().contains("expected [64,"));
 }
 
 #[test]
@@ -245,7 +254,7 @@ fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
     let (rows, queries) = generate_data(512, 1_500, |_, _| {});
     let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
     let read_entries = |index: &PartitionIndex| {
-        let state = &index.generations.lock().current.state.layers[0];
+        let state = &index.generation.lock().state.layers[0];
         let slots = (0..1_500).filter(|slot| slot % 4 != 0);
         let entries = slots.flat_map(|slot| {
             let locations = state.get_locations(slot).into_iter();
@@ -262,13 +271,13 @@ fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
     };
     let expected = read_entries(&fixture.index);
     for slot in (0..1_500).step_by(4) {
-        fixture.hide(&[slot]);
-        fixture.index.remove(&[slot], fixture.get_context());
+        fixture.hide(&[Slot(slot)]);
+        fixture.index.remove(&[Slot(slot)], fixture.get_context());
     }
     assert!(read_entries(&fixture.index) == expected);
     fixture.assert_recall(&queries);
 
-    let state = &fixture.index.generations.lock().current.state.layers[0];
+    let state = &fixture.index.generation.lock().state.layers[0];
     for list in state.live_lists.iter() {
         let length = fixture.index.tree.load().layers[0].get_length(list);
         let list_state = state.lists[list as usize];
@@ -280,7 +289,7 @@ fn removals_move_the_last_entries_of_a_list_into_its_vacancies() {
 }
 
 #[test]
-fn rows_that_change_in_any_step_of_training_are_right_in_the_next_generation() {
+fn rows_can_change_between_any_two_steps_of_training() {
     let (mut rows, queries) = generate_data(32, 7_000, |_, _| {});
     let mut replacements = rows.split_off(6_000);
     replacements
@@ -288,23 +297,72 @@ fn rows_that_change_in_any_step_of_training_are_right_in_the_next_generation() {
         .step_by(3)
         .for_each(|vector| vector.clone_from(&rows[0]));
     let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
-    fixture.visible.extend(0..6_000);
+    fixture.visible.extend(list_slots(0..6_000));
+    // With this budget, inserts do no step of their own.
+    fixture.index.generation.lock().state.visit_budget = isize::MIN;
     fixture
         .index
-        .insert(&Vec::from_iter(0..6_000), fixture.get_context());
+        .insert(&list_slots(0..6_000), fixture.get_context());
     let mut slot = 0;
     while fixture.index.train(fixture.get_context()) {
-        fixture.hide(&[slot + 1]);
+        fixture.hide(&[Slot(slot + 1)]);
         fixture
             .index
-            .remove(&[slot, slot + 1], fixture.get_context());
+            .remove(&[Slot(slot), Slot(slot + 1)], fixture.get_context());
         fixture.vectors.0[slot as usize] = replacements.pop().unwrap();
-        fixture.index.insert(&[slot], fixture.get_context());
-        slot += 100;
+        fixture.index.insert(&[Slot(slot)], fixture.get_context());
+        fixture.assert_structure();
+        slot += 10;
     }
-    assert!(slot > 500 && fixture.index.tree.load().get_trained_vector_count() > 0);
+    assert!(slot > 300, "training took {} steps", slot / 10);
     fixture.assert_structure();
     fixture.assert_recall(&queries);
+}
+
+#[test]
+fn draining_reuses_the_clustered_vectors_except_those_of_reused_slots() {
+    let mut fixture = build_fixture(6_000, 0);
+    fixture.index.generation.lock().state.visit_budget = isize::MIN;
+    fixture
+        .index
+        .insert(&list_slots(0..6_000), fixture.get_context());
+    let is_draining = |index: &PartitionIndex| {
+        !index.generation.lock().state.layers[0]
+            .training
+            .draining_lists
+            .is_empty()
+    };
+    while !is_draining(&fixture.index) {
+        assert!(fixture.index.train(fixture.get_context()));
+    }
+    let load_vectors = |fixture: &Fixture<PartitionIndex>, slots: &[u32]| {
+        let Generation { tree, state } = &*fixture.index.generation.lock();
+        let regions = &state.layers[0].training.draining_vectors;
+        let known_values = RegionVectors::load_vectors(regions, tree, &fixture.vectors, 0, slots);
+        [known_values, tree.load_vectors(&fixture.vectors, 0, slots)]
+    };
+    let slots = {
+        let training = &fixture.index.generation.lock().state.layers[0].training;
+        Vec::from_iter(
+            training.draining_vectors[0]
+                .positions
+                .keys()
+                .copied()
+                .take(3),
+        )
+    };
+    let [_, old_values] = load_vectors(&fixture, &slots);
+
+    // Only a vector that is read again shows this change.
+    slots
+        .iter()
+        .for_each(|&slot| fixture.vectors.0[slot as usize].reverse());
+    fixture
+        .index
+        .remove(&[Slot(slots[1])], fixture.get_context());
+    let [actual, new_values] = load_vectors(&fixture, &slots);
+    let expected = [&old_values[..32], &new_values[32..64], &old_values[64..]];
+    assert_eq!(actual, expected.concat());
 }
 
 #[test]
@@ -312,11 +370,11 @@ fn identical_vectors_share_their_entries_and_fill_a_result() {
     let (mut rows, queries) = generate_data(32, 11_000, |_, _| {});
     rows[1_000..].fill(queries[0].clone());
     let mut fixture = Fixture::<PartitionIndex>::build(Metric::L2, rows);
-    assert!(fixture.index.generations.lock().current.state.layers[0].entry_count <= 2 * 1_001);
+    assert!(fixture.index.generation.lock().state.layers[0].entry_count <= 2 * 1_001);
     for removed in [1_000..1_001, 1_001..10_990] {
-        fixture.remove(&removed.collect::<Vec<_>>());
+        fixture.remove(&list_slots(removed));
         fixture.assert_structure();
-        assert_eq!(fixture.search(&queries[0], 0.125, None)[9].0, 0.0);
+        assert_eq!(fixture.search(&queries[0], Some(1.0), None)[9].0, 0.0);
     }
 }
 
@@ -330,12 +388,12 @@ fn a_burst_in_a_new_topic_is_found_before_any_maintenance() {
         }
     });
     let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
-    fixture.insert(&Vec::from_iter(0..5_000));
+    fixture.insert(&list_slots(0..5_000));
     const { assert!(3_000 > 4 * MAX_LIST_LENGTH) };
     fixture
         .index
-        .insert(&Vec::from_iter(5_000..8_000), fixture.get_context());
-    fixture.visible.extend(5_000..8_000);
+        .insert(&list_slots(5_000..8_000), fixture.get_context());
+    fixture.visible.extend(list_slots(5_000..8_000));
     fixture.assert_structure();
     fixture.assert_recall(&queries);
 }
@@ -350,32 +408,137 @@ fn an_offset_in_every_component_changes_neither_recall_nor_list_lengths() {
         });
         let fixture = Fixture::<PartitionIndex>::build(metric, rows);
         fixture.assert_recall(&queries);
-        let list_count = fixture.index.tree.load().layers[0].get_list_count();
-        assert!((80..120).contains(&list_count), "{metric:?}: {list_count}");
+        let sizes = list_trained_sizes(&fixture.index);
+        let mean_size = sizes.iter().sum::<usize>() / sizes.len();
+        // The target is 128, and k-means may drop a quarter of the clusters.
+        assert!((115..172).contains(&mean_size), "{metric:?}: {sizes:?}");
+    }
+}
+
+fn list_trained_sizes(index: &PartitionIndex) -> Vec<usize> {
+    let state = &index.generation.lock().state.layers[0];
+    Vec::from_iter(
+        state
+            .live_lists
+            .iter()
+            .filter_map(|list| state.training.get_trained_size(list)),
+    )
+}
+
+#[test]
+fn growth_never_causes_a_long_insert_or_a_peak_of_memory() {
+    struct CountedVectors<'a>(&'a dyn VectorSource, AtomicUsize);
+    impl VectorSource for CountedVectors<'_> {
+        fn read_vector(&self, slot: Slot) -> std::borrow::Cow<'_, [f32]> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            self.0.read_vector(slot)
+        }
+    }
+    let fixture = build_fixture(70_000, 0);
+    let vectors = &CountedVectors(&fixture.vectors, AtomicUsize::new(0));
+    let mut row_bytes = Vec::new();
+    for end in (100..=70_000).step_by(100) {
+        let context = UpdateContext {
+            vectors,
+            ..fixture.get_context()
+        };
+        fixture.index.insert(&list_slots(end - 100..end), context);
+        let read_count = vectors.1.swap(0, Ordering::Relaxed);
+        assert!(read_count < 20_000, "{read_count} reads at {end} rows");
+        // In a smaller index, one region is a large share of the lists.
+        if end >= 35_000 {
+            row_bytes.push(fixture.index.get_memory_bytes() as f64 / f64::from(end));
+        }
+    }
+    let mean = row_bytes.iter().sum::<f64>() / row_bytes.len() as f64;
+    assert!(
+        row_bytes.iter().all(|&bytes| bytes < 1.15 * mean),
+        "{row_bytes:?}"
+    );
+    assert!(list_trained_sizes(&fixture.index).len() > 70_000 / 256);
+}
+
+#[test]
+fn training_and_sweeps_survive_any_order_of_growth_and_mass_removal() {
+    let (mut fixture, rng) = (build_fixture(8_000, 0), &mut StdRng::seed_from_u64(1));
+    let mut row_count = 0;
+    for _ in 0..40 {
+        let next_count = (8_000.0 * rng.random::<f32>().powi(2)) as u32;
+        let (index, context) = (&fixture.index, fixture.get_context());
+        index.insert(&list_slots(row_count..next_count), context);
+        index.remove(&list_slots(next_count..row_count), context);
+        let epoch = rng.random_bool(0.3).then(|| index.tree.load().epochs.pin());
+        for _ in 0..rng.random_range(0..60) {
+            match rng.random_bool(0.9) {
+                true => index.maintain(context),
+                false => index.train(context),
+            };
+        }
+        drop(epoch);
+        row_count = next_count;
+        fixture.visible = SlotSet::from_iter(list_slots(0..row_count));
+        fixture.assert_structure();
     }
 }
 
 #[test]
+fn a_descent_from_the_top_layer_places_and_finds_rows() {
+    let (rows, queries) = generate_data(32, 10_000, |_, _| {});
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    // Unused lists make the layer below the top as long as in a very large index.
+    for _ in 0..1_000 {
+        fixture.index.tree.load().layers[LEVEL_COUNT - 2].allocate_list();
+    }
+    fixture.insert(&list_slots(0..10_000));
+    fixture.assert_structure();
+    fixture.assert_recall(&queries);
+}
+
+#[test]
+fn a_location_can_name_a_list_for_every_block() {
+    let location = Location::new(u32::MAX / 16, MAX_LIST_LENGTH - 1);
+    assert_eq!(
+        (location.get_list(), location.get_position()),
+        (u32::MAX / 16, MAX_LIST_LENGTH - 1)
+    );
+}
+
+/// Returns the lists of `index` as release 0.1.0 saved them.
+fn encode_legacy_file(index: &PartitionIndex) -> Vec<u8> {
+    let Generation { tree, state, .. } = &*index.generation.lock();
+    let (layer, mut centroid) = (&tree.layers[0], vec![0.0; tree.get_dimension()]);
+    let mut words = vec![2, centroid.len() as u32];
+    for list in state.layers[0].live_lists.iter() {
+        let entries = layer.get_summary(list).iter_entries();
+        let occupied = entries.filter(|&entry| !layer.get_residual_norm(entry).is_nan());
+        let slots = Vec::from_iter(occupied.map(|entry| layer.get_item(entry)));
+        layer.get_centroid(list).read(&mut centroid);
+        if !slots.is_empty() {
+            words.push(slots.len() as u32);
+            words.extend(centroid.iter().map(|value| value.to_bits()).chain(slots));
+        }
+    }
+    words
+        .into_iter()
+        .chain([0])
+        .flat_map(u32::to_le_bytes)
+        .collect()
+}
+
+#[test]
 fn a_file_of_the_released_version_loads_and_is_then_trained() {
-    let mut fixture = build_fixture(5_000, 5_000);
-    let mut saved = Vec::new();
-    fixture.index.save(&mut saved).unwrap();
-    // Version 2 lacks three counts, the scale and the groups.
-    let group_count = fixture.index.generations.lock().current.state.layers[1]
-        .live_lists
-        .count_slots();
-    saved[0] = 2;
-    saved.truncate(saved.len() - 4 * (4 + 33 * group_count));
+    let mut fixture = build_fixture(15_000, 5_000);
+    let saved = encode_legacy_file(&fixture.index);
     fixture.index = PartitionIndex::new(32, Metric::Cosine);
-    let slot_map = Vec::from_iter(0..5_000);
+    let slot_map = list_slots(0..5_000);
     fixture
         .index
-        .load(&mut &saved[..], &slot_map, fixture.get_context())
+        .load_legacy_file(&mut &saved[..], &slot_map, fixture.get_context())
         .unwrap();
     fixture.assert_structure();
-    assert_eq!(fixture.index.tree.load().get_trained_vector_count(), 0);
-    fixture.insert(&[]);
-    assert!(fixture.index.tree.load().get_trained_vector_count() > 4_900);
+    assert_eq!(list_trained_sizes(&fixture.index).len(), 0);
+    fixture.insert(&list_slots(5_000..15_000));
+    assert!(list_trained_sizes(&fixture.index).len() > 15_000 / 256);
     fixture.assert_structure();
 }
 
@@ -388,17 +551,13 @@ fn an_index_of_one_row_is_small() {
 #[test]
 fn a_loaded_index_has_the_saved_groups() {
     let fixture = build_fixture(5_000, 5_000);
-    let (mut saved, loaded) = (Vec::new(), PartitionIndex::new(32, Metric::Cosine));
-    fixture.index.save(&mut saved).unwrap();
-    loaded
-        .load(
-            &mut &saved[..],
-            &Vec::from_iter(0..5_000),
-            fixture.get_context(),
-        )
+    let image = MemoryImage::from_index(&fixture.index);
+    let loaded = PartitionIndex::new(32, Metric::Cosine);
+    image
+        .load_index(&loaded, &list_slots(0..5_000), &fixture.vectors)
         .unwrap();
     let [expected, actual] = [&fixture.index, &loaded].map(|index| {
-        let Generation { tree, state } = &index.generations.lock().current;
+        let Generation { tree, state } = &*index.generation.lock();
         let groups = state.layers[1].live_lists.iter();
         Vec::from_iter(
             groups.map(|group| tree.layers[1].get_centroid(group).compute_dot(&[1.0; 32])),
@@ -418,10 +577,14 @@ fn vectors_whose_squares_underflow_cost_no_more_than_others() {
         let (mut rows, mut queries) = generate_data(64, 5_001, |_, _| {});
         let expected_count =
             Fixture::<PartitionIndex>::build(metric, rows.clone()).count_scored_rows(&queries);
-        (rows[..5_000].iter_mut()).for_each(|row| scale_vector(row, 1e-30));
-        (queries.iter_mut()).for_each(|query| scale_vector(query, query_factor));
+        rows[..5_000]
+            .iter_mut()
+            .for_each(|row| scale_vector(row, 1e-30));
+        queries
+            .iter_mut()
+            .for_each(|query| scale_vector(query, query_factor));
         let mut fixture = Fixture::<PartitionIndex>::new(metric, rows);
-        let slots = Vec::from_iter(0..5_000);
+        let slots = list_slots(0..5_000);
         fixture.insert(&slots);
         for _ in 0..2 {
             fixture.assert_recall(&queries);
@@ -430,19 +593,18 @@ fn vectors_whose_squares_underflow_cost_no_more_than_others() {
                 count < 2 * expected_count,
                 "{metric:?}: {count} rows, expected {expected_count}"
             );
-            let mut saved = Vec::new();
-            fixture.index.save(&mut saved).unwrap();
+            let image = MemoryImage::from_index(&fixture.index);
             fixture.index = PartitionIndex::new(64, metric);
-            (fixture.index)
-                .load(&mut &saved[..], &slots, fixture.get_context())
+            image
+                .load_index(&fixture.index, &slots, &fixture.vectors)
                 .unwrap();
         }
         // With the present scale, the squares of this unit vector would overflow.
-        fixture.insert(&[5_000]);
+        fixture.insert(&[Slot(5_000)]);
         fixture.assert_structure();
         let mut query = fixture.vectors.0[5_000].clone();
         query[0] += 0.01;
-        assert_eq!(fixture.search(&query, 1.0, None)[0].1, 5_000);
+        assert_eq!(fixture.search(&query, None, None)[0].1, Slot(5_000));
     }
 }
 
@@ -467,10 +629,10 @@ fn short_rows_in_the_direction_of_the_query_are_found_under_dot() {
     );
     let fixture = Fixture::<PartitionIndex>::build(Metric::Dot, rows);
     let failures = (0..2_000).filter(|&cluster| {
-        let hits = fixture.search(&draw_vector(&centers[cluster], 0.2), 1.0, None);
+        let hits = fixture.search(&draw_vector(&centers[cluster], 0.2), None, None);
         let own_hits = hits
             .iter()
-            .filter(|hit| hit.1 as usize % CLUSTER_COUNT == cluster);
+            .filter(|hit| hit.1.to_index() % CLUSTER_COUNT == cluster);
         own_hits.count() < 5
     });
     let failure_count = failures.count();
@@ -484,13 +646,12 @@ fn short_rows_in_the_direction_of_the_query_are_found_under_dot() {
 fn tiny_vectors_from_a_file_without_a_scale_get_one() {
     let vectors = generate_data(32, 2000, |_, vector| scale_vector(vector, 1e-25)).0;
     let mut fixture = Fixture::<PartitionIndex>::new(Metric::L2, vectors);
-    let slots = Vec::from_iter(0..2000);
+    let slots = list_slots(0..2000);
     fixture.insert(&slots);
     assert_eq!(fixture.index.tree.load().get_scale(), 1.0);
-    let mut saved = Vec::new();
-    fixture.index.save(&mut saved).unwrap();
+    let saved = encode_legacy_file(&fixture.index);
     let index = PartitionIndex::new(32, Metric::L2);
-    let loaded_slots = index.load(&mut &saved[..], &slots, fixture.get_context());
+    let loaded_slots = index.load_legacy_file(&mut &saved[..], &slots, fixture.get_context());
     index.assert_structure(&loaded_slots.unwrap());
     assert!(index.tree.load().get_scale() > 1e20);
 }
@@ -508,6 +669,8 @@ fn one_long_row_does_not_end_a_search_early_under_dot() {
     scale_vector(&mut rows[0], 100.0);
     let queries = [(); 100].map(|()| add_noise(rng, &topics[0], 0.1));
     let mut fixture = Fixture::<PartitionIndex>::build(Metric::Dot, rows);
-    fixture.hide(&Vec::from_iter(1..6_000));
+    // The neighbors of a row in isotropic noise are spread over most lists of its topic.
+    fixture.rows_per_effort = 3_000.0;
+    fixture.hide(&list_slots(1..6_000));
     fixture.assert_recall(&queries);
 }

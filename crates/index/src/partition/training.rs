@@ -1,253 +1,295 @@
-//! Builds the next generation of the index in short steps, while the current one serves searches.
+//! Retrains a few [regions](super::regions) at a time, in short steps. Every layer is trained this way.
 //!
-//! 1. *Seeding* clusters the rows of each group of the current generation by k-means.
-//! 2. *Grouping* clusters the resulting centroids, and *linking* makes a tree of empty lists of them.
-//! 3. *Filling* inserts all rows.
+//! 1. A *review* finds that a region has nearly doubled, or that its rows have drifted.
+//! 2. *Clustering* its items gives new, empty lists. The old ones then stop taking entries.
+//! 3. *Draining* places the items of a few old lists anew, in any region, and retires those lists.
+//! 4. *Completion* moves items from other regions into a few new lists, if those suit them better.
 //!
-//! Rows are visited cluster by cluster, so the lists that they read and write stay in the cache.
-//! `journal/trained-lists.md` has the measurements.
+//! Searches see the old and the new lists, and updates continue between any two steps.
+//! `journal/decisions/indexes/regional-training.md` has the measurements.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::num::NonZeroU16;
 
-use super::kmeans::KMeans;
-use super::layer::Band;
-use super::placement::MIN_LONG_DIMENSION;
-use super::rebuild::ListImage;
-use super::writer::{Generation, Writer};
-use crate::vector_index::UpdateContext;
+use rustc_hash::FxHashSet;
 
-/// The rows that one thread visits in a step.
-const STEP_ROW_COUNT: usize = 1024;
+use super::parallel::fill_chunks;
+use super::region_clustering::RegionClustering;
+use super::region_vectors::RegionVectors;
+use super::tree::LEVEL_COUNT;
+use super::writer::{ListState, Writer, grow_to_index};
+use crate::slot_set::BitSet;
 
-/// Bounds the time and memory of seeding a group that has grown unusually large.
-const MAX_CLUSTERED_ROW_COUNT: usize = 16_384;
+/// A list requests a review of its region each time that it has taken this many new entries.
+const ROW_REVIEW_INTERVAL: u16 = 32;
+const CENTROID_REVIEW_INTERVAL: u16 = 8;
 
-/// Lists double in length before the next training.
-const ROWS_PER_CENTROID: usize = 64;
-/// The entries of long vectors cost more against the fixed cost of a list.
-const LONG_ROWS_PER_CENTROID: usize = 46;
-const ITERATION_COUNT: usize = 6;
+/// The shares of new entries from which a region is tested for growth, and for drift. Centroids are
+/// few and in memory, so their regions are retrained without a test for drift.
+const GROWTH_TEST_FRACTION: f32 = 0.125;
+const DRIFT_TEST_FRACTION: f32 = 0.6;
 
-/// Groups have the size at which scanning this many costs as much as scoring all groups.
-const SCANNED_GROUP_COUNT: usize = 12;
-const MIN_GROUP_SIZE: usize = 20;
-const MAX_GROUP_SIZE: usize = 80;
+/// The entries that a step drains or completes, and the requests that it reviews, without a thread pool.
+const STEP_ENTRY_COUNT: usize = 256;
+const STEP_REQUEST_COUNT: usize = 256;
 
-/// A centroid that attracts fewer rows is dropped.
-const MIN_CLUSTER_SIZE: usize = 6;
+/// A step of a review or of clustering takes about as long as visiting this many entries.
+const CLUSTERING_STEP_COST: usize = 64;
 
-/// The centroid of a future list.
-struct Seed {
-    band: Band,
-    centroid: Vec<f32>,
-    row_count: usize,
+/// At most one in this many lists is retrained at once, which bounds the memory of the new lists.
+const MIN_LISTS_PER_RETRAINED_LIST: usize = 16;
+
+/// K-means holds the vectors of its regions in float32 and in int8. They may take one in this many
+/// bytes of the index, or else the minimum for each unit of [`Writer::get_step_scale`].
+const MIN_INDEX_BYTES_PER_SCRATCH_BYTE: usize = 16;
+const MIN_SCRATCH_BYTES: usize = 3 << 20;
+const SCRATCH_BYTES_PER_VALUE: usize = size_of::<f32>() + size_of::<i8>();
+
+/// Training visits up to this many entries for each inserted row, besides the steps that the engine
+/// asks for. Steady growth needs about 5 on average, but regions of the same age become due together.
+const VISITS_PER_ROW: isize = 6;
+const BULK_VISITS_PER_ROW: isize = 16;
+
+/// The training of one layer.
+#[derive(Default)]
+pub(super) struct LayerTraining {
+    /// The lists that have requested a review, in order, and those whose request still holds.
+    review_queue: VecDeque<u32>,
+    review_requests: BitSet<u32>,
+    clusterings: Vec<RegionClustering>,
+    /// Lists that take no entries but still hold some, and the lists that replace them.
+    pub draining_lists: VecDeque<u32>,
+    incomplete_lists: VecDeque<u32>,
+    /// The vectors of the draining lists.
+    pub draining_vectors: Vec<RegionVectors>,
+    trained_sizes: Vec<Option<NonZeroU16>>,
 }
 
-/// Clusters centroids into the groups of an empty tree.
-pub(super) struct Grouping(Vec<(Band, KMeans)>);
-
-impl Grouping {
-    pub fn new<'a>(dimension: usize, centroids: impl Iterator<Item = (Band, &'a [f32])>) -> Self {
-        let mut values_by_band = BTreeMap::<Band, Vec<f32>>::new();
-        centroids
-            .for_each(|(band, centroid)| values_by_band.entry(band).or_default().extend(centroid));
-        let start_clustering = |(band, values): (Band, Vec<f32>)| {
-            let group_size = ((values.len() / dimension / SCANNED_GROUP_COUNT).isqrt())
-                .clamp(MIN_GROUP_SIZE, MAX_GROUP_SIZE);
-            (
-                band,
-                KMeans::new(values, dimension, group_size, ITERATION_COUNT),
-            )
-        };
-        Self(values_by_band.into_iter().map(start_clustering).collect())
+impl LayerTraining {
+    /// Returns the size that training gave `list`, unless a split or a load created it.
+    pub fn get_trained_size(&self, list: u32) -> Option<usize> {
+        self.trained_sizes
+            .get(list as usize)?
+            .map(|size| size.get().into())
     }
 
-    /// Does one step, and returns whether `writer` has all groups.
-    pub fn advance(&mut self, writer: &mut Writer) -> bool {
-        if let Some((band, clustering)) = self.0.pop_if(|pair| pair.1.advance(4 * STEP_ROW_COUNT)) {
-            let clusters = clustering.list_clusters().into_iter();
-            let images = clusters
-                .map(|cluster| ListImage::new(band, cluster.centroid, cluster.members.len()));
-            writer.add_lists(1, &images.collect::<Vec<_>>());
-        }
-        self.0.is_empty()
-    }
-}
-
-enum Stage {
-    Seeding,
-    Grouping(Grouping),
-    Linking,
-    Filling,
-}
-
-/// A generation under construction.
-pub(super) struct Training {
-    pub next: Generation,
-    stage: Stage,
-    /// The groups, seeds or rows that the stage has processed.
-    position: usize,
-    seeds: Vec<Seed>,
-    /// The rows to insert, cluster by cluster.
-    slots: Vec<u32>,
-    /// The size of the index when training began.
-    vector_count: usize,
-}
-
-impl Training {
-    pub fn new(current: &Writer) -> Self {
-        Self {
-            next: Generation::new(current.tree.create_empty()),
-            stage: Stage::Seeding,
-            position: 0,
-            seeds: Vec::new(),
-            slots: Vec::new(),
-            vector_count: current.state.get_vector_count(),
-        }
-    }
-
-    /// Returns the next generation if it has begun to hold rows. It then needs every change.
-    pub fn get_filled_generation(&mut self) -> Option<&mut Generation> {
-        matches!(self.stage, Stage::Filling).then_some(&mut self.next)
-    }
-
-    /// Returns whether the next generation holds all rows.
-    pub fn is_complete(&self) -> bool {
-        matches!(self.stage, Stage::Filling) && self.position == self.slots.len()
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        let seed_bytes = 2 * self.next.tree.get_dimension() * size_of::<f32>();
-        self.next.get_memory_bytes() + size_of_val(&*self.slots) + self.seeds.len() * seed_bytes
-    }
-
-    /// Does one step, and returns about how many rows it visited.
-    pub fn advance(&mut self, current: &Writer) -> usize {
-        let row_count = STEP_ROW_COUNT * current.get_step_scale();
-        match &mut self.stage {
-            Stage::Seeding => return self.seed_groups(current),
-            Stage::Grouping(grouping) => {
-                if grouping.advance(&mut self.next.create_writer(current.context)) {
-                    self.enter_stage(Stage::Linking);
-                }
-                return STEP_ROW_COUNT;
+    /// Forgets the vectors of removed rows, whose slots can be reused.
+    pub fn forget_rows(&mut self, slots: &[u32]) {
+        let clustered_vectors = self
+            .clusterings
+            .iter_mut()
+            .map(|clustering| &mut clustering.vectors);
+        for vectors in clustered_vectors.chain(&mut self.draining_vectors) {
+            for slot in slots {
+                vectors.positions.remove(slot);
             }
-            Stage::Linking => self.link_seeds(current, row_count),
-
-            Stage::Filling => self.fill_lists(current, row_count),
         }
-        row_count
     }
 
-    fn enter_stage(&mut self, stage: Stage) {
-        (self.stage, self.position) = (stage, 0);
+    /// Forgets a retired list, whose number can be reused.
+    pub fn forget_list(&mut self, list: u32) {
+        self.trained_sizes.get_mut(list as usize).map(Option::take);
+    }
+}
+
+impl Writer<'_> {
+    /// Counts an entry of a new item in `list`. Moves do not count, so training never causes more training
+    /// in the same layer.
+    pub fn count_new_entry(&mut self, level: usize, list: u32) {
+        let state = &mut self.state.layers[level];
+        let total = &mut state.lists[list as usize].new_entry_count;
+        *total = total.wrapping_add(1);
+        let interval = match level {
+            0 => ROW_REVIEW_INTERVAL,
+            _ => CENTROID_REVIEW_INTERVAL,
+        };
+        if total.is_multiple_of(interval) && state.training.review_requests.insert(list) {
+            state.training.review_queue.push_back(list);
+        }
     }
 
-    /// Moves the position by up to `count` towards `end`, and returns the range that it passed.
-    fn take_range(&mut self, count: usize, end: usize) -> std::ops::Range<usize> {
-        let start = self.position;
-        self.position = end.min(start + count);
-        start..self.position
+    /// Does the steps of training that the insertion of `row_count` rows pays for.
+    pub fn train_after_insert(&mut self, row_count: usize) {
+        self.state.visit_budget += row_count as isize
+            * match self.context.thread_pool {
+                Some(_) => BULK_VISITS_PER_ROW,
+                None => VISITS_PER_ROW,
+            };
+        while self.state.visit_budget > 0 {
+            match self.advance_training() {
+                Some(visit_count) => self.state.visit_budget -= visit_count as isize,
+                None => self.state.visit_budget = 0,
+            }
+        }
     }
 
-    fn seed_groups(&mut self, current: &Writer) -> usize {
-        let (group_count, old_row_count) = (current.state.layers[1].lists.len(), self.slots.len());
-        let groups = Vec::from_iter(self.take_range(current.get_step_scale(), group_count));
-        let clusters = current.map_chunks(&groups, 1, |groups| {
+    /// Does one step of training if any is due, and returns its cost in visited entries.
+    ///
+    /// Higher layers come first, because a search finds a row best through the groups that placed it.
+    pub fn advance_training(&mut self) -> Option<usize> {
+        (0..LEVEL_COUNT).rev().find_map(|level| {
+            self.drain_lists(level)
+                .or_else(|| self.complete_lists(level))
+                .or_else(|| self.cluster_regions(level))
+                .or_else(|| self.review_regions(level))
+        })
+    }
+
+    /// Reviews some regions, and starts clustering those that are due.
+    fn review_regions(&mut self, level: usize) -> Option<usize> {
+        self.state.layers[level].training.review_queue.front()?;
+        let regions = self.take_changed_regions(level);
+        let clusterings = self.map_chunks(&regions, 1, |regions| {
+            let due_regions = regions.iter().filter(|region| {
+                level > 0 || self.has_grown(level, region) || self.has_drifted(region)
+            });
             Vec::from_iter(
-                groups
-                    .iter()
-                    .flat_map(|&group| cluster_group(current, group as u32)),
+                due_regions.map(|region| RegionClustering::new(self, level, region.clone())),
             )
         });
-        for (seed, slots) in clusters.into_iter().flatten() {
-            self.slots.extend(slots);
-            self.seeds
-                .extend((seed.row_count >= MIN_CLUSTER_SIZE).then_some(seed));
+        self.state.layers[level].training.clusterings = clusterings.into_iter().flatten().collect();
+        Some(regions.len() * CLUSTERING_STEP_COST)
+    }
+
+    /// Advances the clusterings by a step, or with a thread pool to their ends. Then it adds their lists.
+    fn cluster_regions(&mut self, level: usize) -> Option<usize> {
+        let mut clusterings = std::mem::take(&mut self.state.layers[level].training.clusterings);
+        clusterings
+            .iter_mut()
+            .find(|clustering| clustering.images.is_none())?
+            .advance(self);
+        if self.context.thread_pool.is_some() {
+            fill_chunks(self.context.thread_pool, &mut clusterings, 1, |_, chunk| {
+                while chunk[0].images.is_none() {
+                    chunk[0].advance(self);
+                }
+            });
         }
-        if self.position == group_count {
-            let centroids = self
-                .seeds
+        if clusterings
+            .iter()
+            .any(|clustering| clustering.images.is_none())
+        {
+            self.state.layers[level].training.clusterings = clusterings;
+            return Some(CLUSTERING_STEP_COST);
+        }
+        let images = clusterings
+            .iter_mut()
+            .filter_map(|clustering| clustering.images.take());
+        let new_lists = self.add_lists(level, &Vec::from_iter(images.flatten()));
+        let state = &mut self.state.layers[level];
+        // An old list may have been split or merged during the clustering, and its number reused.
+        let old_lists = clusterings.iter().flat_map(|clustering| &clustering.lists);
+        let new_list_set = FxHashSet::from_iter(&new_lists);
+        let old_lists = old_lists
+            .filter(|&list| !new_list_set.contains(list) && state.live_lists.remove(*list));
+        state.training.draining_lists.extend(old_lists);
+        // The entries that arrived during the clustering count as growth of the new lists.
+        let old_states = state
+            .training
+            .draining_lists
+            .iter()
+            .map(|&list| &state.lists[list as usize]);
+        let late_count: usize = old_states
+            .map(|list| usize::from(list.new_entry_count))
+            .sum();
+        for &list in &new_lists {
+            state.lists[list as usize].new_entry_count = (late_count / new_lists.len()) as u16;
+        }
+        state.training.incomplete_lists.extend(&new_lists);
+        let vectors = clusterings.into_iter().map(|clustering| clustering.vectors);
+        state.training.draining_vectors = vectors.collect();
+        Some(CLUSTERING_STEP_COST * self.context.thread_pool.map_or(1, |_| new_lists.len()))
+    }
+
+    /// Returns distinct regions that have requested a review and have enough new entries for one.
+    fn take_changed_regions(&mut self, level: usize) -> Vec<Vec<u32>> {
+        let (mut regions, mut total_count) = (Vec::new(), 0);
+        let scratch_bytes = (self.tree.get_memory_bytes() / MIN_INDEX_BYTES_PER_SCRATCH_BYTE)
+            .max(MIN_SCRATCH_BYTES * self.get_step_scale());
+        let max_count = (scratch_bytes / SCRATCH_BYTES_PER_VALUE / self.tree.get_dimension())
+            .min(self.state.layers[level].entry_count / MIN_LISTS_PER_RETRAINED_LIST);
+        for _ in 0..STEP_REQUEST_COUNT * self.get_step_scale() {
+            let state = &mut self.state.layers[level];
+            let Some(list) = state.training.review_queue.pop_front() else {
+                break;
+            };
+            if !state.training.review_requests.remove(list) || !state.live_lists.contains(list) {
+                continue;
+            }
+            let region = self.list_region(level, list);
+            let min_fraction = match self.has_grown(level, &region) {
+                true => GROWTH_TEST_FRACTION,
+                false => DRIFT_TEST_FRACTION,
+            };
+            let entry_count = self.count_entries(level, &region);
+            let (state, mut new_entry_count) = (&mut self.state.layers[level], 0.0);
+            for &list in &region {
+                state.training.review_requests.remove(list);
+                new_entry_count += f32::from(state.lists[list as usize].new_entry_count);
+            }
+            if new_entry_count < min_fraction * entry_count as f32 {
+                continue;
+            }
+            region
                 .iter()
-                .map(|seed| (seed.band, &seed.centroid[..]));
-            self.enter_stage(Stage::Grouping(Grouping::new(
-                self.next.tree.get_dimension(),
-                centroids,
-            )));
+                .for_each(|&list| state.lists[list as usize].new_entry_count = 0);
+            total_count += entry_count;
+            regions.push(region);
+            if total_count >= max_count || regions.len() >= self.get_step_scale().div_ceil(2) {
+                break;
+            }
         }
-        self.slots.len() - old_row_count
+        regions
     }
 
-    fn link_seeds(&mut self, current: &Writer, seed_count: usize) {
-        let range = self.take_range(seed_count, self.seeds.len());
-        // Secondary entries double a list on average, but vary widely.
-        let create_image =
-            |seed: &Seed| ListImage::new(seed.band, seed.centroid.clone(), seed.row_count * 2);
-        let mut writer = self.next.create_writer(current.context);
-        writer.add_lists(
-            0,
-            &Vec::from_iter(self.seeds[range].iter().map(create_image)),
-        );
-        if self.position < self.seeds.len() {
-            return;
+    /// Takes the lists of one step from a queue, unless it is empty.
+    fn take_step_lists(
+        &mut self,
+        level: usize,
+        get_queue: fn(&mut LayerTraining) -> &mut VecDeque<u32>,
+    ) -> Option<Vec<u32>> {
+        let max_count = STEP_ENTRY_COUNT * self.get_step_scale();
+        let (state, mut lists, mut entry_count) = (&mut self.state.layers[level], Vec::new(), 0);
+        while entry_count < max_count
+            && let Some(list) = get_queue(&mut state.training).pop_front()
+        {
+            // An incomplete list may have been merged and freed.
+            entry_count += state
+                .lists
+                .get(list as usize)
+                .map_or(0, ListState::get_size);
+            lists.push(list);
         }
-        // Seeding misses copies, later rows and rows that moved, and can see a row twice.
-        let mut unseen_slots = current.state.slots.clone();
-        self.slots.retain(|&slot| unseen_slots.remove(slot));
-        self.slots.extend(unseen_slots.iter());
-        writer.reserve_slots(self.slots.iter().copied());
-        self.seeds = Vec::new();
-        self.enter_stage(Stage::Filling);
+        (!lists.is_empty()).then_some(lists)
     }
 
-    fn fill_lists(&mut self, current: &Writer, row_count: usize) {
-        let range = self.take_range(row_count, self.slots.len());
-        let is_missing = |&slot: &u32| {
-            current.state.slots.contains(slot) && !self.next.state.slots.contains(slot)
+    fn drain_lists(&mut self, level: usize) -> Option<usize> {
+        let Some(lists) = self.take_step_lists(level, |training| &mut training.draining_lists)
+        else {
+            self.state.layers[level].training.draining_vectors.clear();
+            return None;
         };
-        let slots = Vec::from_iter(self.slots[range].iter().copied().filter(is_missing));
-        self.next.create_writer(current.context).insert_rows(&slots);
+        let entry_count = self.count_entries(level, &lists);
+        self.dissolve_lists(level, &lists);
+        Some(entry_count)
     }
 
-    /// Returns the next generation, which must be complete.
-    pub fn finish(mut self, context: UpdateContext<'_>) -> Generation {
-        self.next
-            .create_writer(context)
-            .record_training(self.vector_count);
-        self.next
+    fn complete_lists(&mut self, level: usize) -> Option<usize> {
+        let mut lists = self.take_step_lists(level, |training| &mut training.incomplete_lists)?;
+        lists.retain(|&list| self.state.layers[level].live_lists.contains(list));
+        self.move_nearby_items(level, &lists);
+        let state = &mut self.state.layers[level];
+        for &list in &lists {
+            state.accept_size(list);
+            let sizes = &mut state.training.trained_sizes;
+            grow_to_index(sizes, list as usize, None);
+            let ListState {
+                size,
+                new_entry_count,
+                ..
+            } = state.lists[list as usize];
+            sizes[list as usize] = NonZeroU16::new(size.saturating_sub(new_entry_count));
+        }
+        Some(self.count_entries(level, &lists) / 8)
     }
-}
-
-/// Clusters the rows whose nearer list is in `group`, and returns each centroid with its slots.
-fn cluster_group(current: &Writer, group: u32) -> Vec<(Seed, Vec<u32>)> {
-    let lists = current.get_members(1, group).into_iter();
-    let slots = Vec::from_iter(lists.flat_map(|(list, _)| current.list_primary_slots(list)));
-    let band = current.tree.layers[1].get_band(group);
-    (slots.chunks(MAX_CLUSTERED_ROW_COUNT))
-        .flat_map(|slots| cluster_rows(current, band, slots))
-        .collect()
-}
-
-fn cluster_rows(current: &Writer, band: Band, slots: &[u32]) -> Vec<(Seed, Vec<u32>)> {
-    let values = current.load_vectors(0, slots);
-    let dimension = current.tree.get_dimension();
-    let mean_size = if dimension < MIN_LONG_DIMENSION {
-        ROWS_PER_CENTROID
-    } else {
-        LONG_ROWS_PER_CENTROID
-    };
-    let mut clustering = KMeans::new(values, dimension, mean_size, ITERATION_COUNT);
-    clustering.advance(usize::MAX);
-    let seeds = clustering.list_clusters().into_iter().map(|cluster| {
-        let seed = Seed {
-            band,
-            centroid: cluster.centroid,
-            row_count: cluster.members.len(),
-        };
-        (
-            seed,
-            cluster.members.iter().map(|&index| slots[index]).collect(),
-        )
-    });
-    seeds.collect()
 }

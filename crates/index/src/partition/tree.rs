@@ -1,19 +1,20 @@
 //! The layers of lists.
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
 use tidegate_core::Metric;
-use tidegate_kernels::{CodeFormat, CodeWidth, Rotation};
+use tidegate_kernels::{CodeFormat, CodeWidth, Rotation, normalize, prefetch};
+use tidegate_store::Slot;
 
 use super::copies::CopySets;
 use super::exact_matches::MatchTable;
 use super::layer::{Layer, MAX_LIST_LENGTH};
 use super::reclamation::Epochs;
+use crate::vector_index::VectorSource;
 
-/// Rows are in level 0, and the lists of level 1 are *groups*. The top layer has no parent, so a
-/// descent scores all of its centroids.
-pub(super) const LEVEL_COUNT: usize = 3;
+/// Rows are in level 0, and the lists of level 1 are *groups*.
+pub(super) const LEVEL_COUNT: usize = 4;
 pub(super) const TOP_LEVEL: usize = LEVEL_COUNT - 1;
 
 const MAX_CENTROID_LIST_LENGTH: usize = 256;
@@ -31,8 +32,6 @@ pub(super) struct Tree {
     pub exact_matches: ArcSwap<MatchTable>,
     pub epochs: Epochs,
     pub copy_sets: CopySets,
-    /// The number of vectors when the centroids were trained, or zero if they were not.
-    pub trained_vector_count: AtomicUsize,
     /// The bits of the factor by which rows are multiplied.
     scale_bits: AtomicU32,
 }
@@ -70,7 +69,6 @@ impl Tree {
             exact_matches: ArcSwap::default(),
             epochs: Epochs::default(),
             copy_sets: CopySets::default(),
-            trained_vector_count: AtomicUsize::new(0),
             scale_bits: AtomicU32::new(1.0f32.to_bits()),
         }
     }
@@ -100,8 +98,45 @@ impl Tree {
         self.rotation.rotate(&scaled, rotated);
     }
 
-    pub fn get_trained_vector_count(&self) -> usize {
-        self.trained_vector_count.load(Ordering::Relaxed)
+    /// Returns the rotated vectors of the `items` of `level`, one after another.
+    pub fn load_vectors(&self, source: &dyn VectorSource, level: usize, items: &[u32]) -> Vec<f32> {
+        let mut vectors = vec![0.0; items.len() * self.get_dimension()];
+        self.read_vectors(source, level, items, &mut vectors);
+        vectors
+    }
+
+    /// Writes the same to `vectors`.
+    pub fn read_vectors(
+        &self,
+        source: &dyn VectorSource,
+        level: usize,
+        items: &[u32],
+        vectors: &mut [f32],
+    ) {
+        let mut outputs = vectors.chunks_exact_mut(self.get_dimension());
+        if level > 0 {
+            let layer = &self.layers[level - 1];
+            items
+                .iter()
+                .for_each(|&list| prefetch(layer.get_centroid(list).lines));
+            outputs
+                .zip(items)
+                .for_each(|(output, &list)| layer.get_centroid(list).read(output));
+            return;
+        }
+        let mut normalized = Vec::new();
+        source.read_vectors(Slot::from_numbers(items), &mut |vector| {
+            let output = outputs.next().expect("each item has an output");
+            let vector = if self.metric == Metric::Cosine {
+                // Normalizing before rotating, as searches do, gives equal vectors equal hashes.
+                vector.clone_into(&mut normalized);
+                normalize(&mut normalized);
+                &normalized
+            } else {
+                vector
+            };
+            self.rotate_scaled(vector, self.get_scale(), output);
+        });
     }
 
     pub fn get_memory_bytes(&self) -> usize {

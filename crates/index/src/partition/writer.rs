@@ -1,30 +1,30 @@
 //! Inserting and removing items.
 //!
 //! Work alternates between read-only planning, which can use the thread pool, and short sequential
-//! steps that write the plan into the tree. For new rows the two overlap.
+//! steps that write the plan into the tree. When items are placed, the two overlap.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::sync::mpsc::sync_channel;
 
-use rayon::ThreadPool;
-use rayon::prelude::*;
-use tidegate_core::Metric;
-use tidegate_kernels::{normalize, prefetch};
+use tidegate_kernels::prefetch;
+use tidegate_store::Slot;
 
 use super::block_allocator::BlockAllocator;
+use super::chunked_vec::ChunkedVec;
 use super::copies::{COPY_SET_FLAG, CopyState};
 use super::exact_matches::SlotHashes;
+use super::image::ImageState;
 use super::layer::Location;
-use super::placement::{Overflow, get_plan_length};
+use super::parallel::map_chunks;
 use super::position_set::PositionSet;
 use super::reclamation::DeferredSteps;
+use super::shrinking::Sweep;
+use super::training::LayerTraining;
 use super::tree::{LEVEL_COUNT, Tree};
-use crate::slot_set::SlotSet;
-use crate::vector_index::{UpdateContext, prefetch_ahead};
+use crate::slot_set::{BitSet, SlotSet};
+use crate::vector_index::UpdateContext;
 
 /// How many iterations ahead a loop prefetches.
 pub(super) const PREFETCH_DISTANCE: usize = 8;
@@ -33,12 +33,6 @@ pub(super) const PREFETCH_DISTANCE: usize = 8;
 /// below this size.
 const MIN_SIZE_FRACTION: f32 = 0.55;
 const MAX_MERGED_SIZE: f32 = 80.0;
-
-/// A list's centroid is tested for drift once it has taken this many new entries for each that it holds.
-const STALE_FRACTION: f32 = 0.6;
-/// Shorter lists are tested no more often than lists of these sizes.
-const MIN_TESTED_ROW_COUNT: u16 = 48;
-const MIN_TESTED_CENTROID_COUNT: u16 = 8;
 
 /// Extends `values` with `default` to include `index`, leaving at most an eighth unused.
 pub(super) fn grow_to_index<T: Clone>(values: &mut Vec<T>, index: usize, default: T) {
@@ -60,13 +54,12 @@ pub(super) struct ListState {
     pub size: u16,
     /// The entries that have moved elsewhere and wait for a grace period.
     pub retired_count: u16,
-    /// Entries of new items since the centroid was computed.
-    pub new_entry_count: u8,
+    /// Entries of new items since the last test of its region.
+    pub new_entry_count: u16,
     /// The size below which the list is merged into its neighbors.
     pub min_size: u8,
-    /// Whether the list is in [`LayerState::small_lists`] and in [`LayerState::stale_lists`].
+    /// Whether the list is in [`LayerState::small_lists`].
     pub is_small: bool,
-    pub is_stale: bool,
 }
 
 impl ListState {
@@ -77,7 +70,6 @@ impl ListState {
     /// Makes the present size the one that the list's centroid was chosen for.
     pub fn reset_min_size(&mut self) {
         self.min_size = (self.size as f32 * MIN_SIZE_FRACTION).clamp(1.0, MAX_MERGED_SIZE) as u8;
-        self.new_entry_count = 0;
     }
 }
 
@@ -85,18 +77,15 @@ impl ListState {
 pub(super) struct LayerState {
     pub lists: Vec<ListState>,
     /// The lists that accept entries, as opposed to being replaced or unused.
-    pub live_lists: SlotSet,
-    pub unused_lists: Vec<u32>,
+    pub live_lists: BitSet<u32>,
+    pub unused_lists: BTreeSet<u32>,
     pub allocator: BlockAllocator,
     /// Lists to merge.
     pub small_lists: VecDeque<u32>,
-    /// Lists that wait for a new centroid.
-    pub stale_lists: VecDeque<u32>,
-    /// The new entries that have not yet paid for a new centroid. Lists of the same age go stale
-    /// together, and would otherwise raise the cost of an insert in waves.
-    pub rebuild_credit: f32,
+    pub training: LayerTraining,
+    pub sweep: Sweep,
     /// The current entries of each item, in no order. They are in different lists.
-    locations: Vec<[Location; 2]>,
+    pub locations: ChunkedVec<[Location; 2]>,
     pub entry_count: usize,
 }
 
@@ -109,12 +98,15 @@ impl LayerState {
     }
 
     pub fn iter_locations(&self, item: u32) -> impl Iterator<Item = Location> + use<> {
-        (self.get_locations(item).into_iter()).filter(|&location| location != Location::NONE)
+        self.get_locations(item)
+            .into_iter()
+            .filter(|&location| location != Location::NONE)
     }
 
     /// Replaces the location `old` of `item`, which must have it, with `new`.
     pub fn replace_location(&mut self, item: u32, old: Location, new: Location) {
-        grow_to_index(&mut self.locations, item as usize, [Location::NONE; 2]);
+        self.locations
+            .grow_to_index(item as usize, [Location::NONE; 2]);
         let locations = &mut self.locations[item as usize];
         let copy = usize::from(locations[0] != old);
         assert_eq!(
@@ -124,21 +116,12 @@ impl LayerState {
         locations[copy] = new;
     }
 
-    /// Takes up to `max_count` of the stale lists that new entries have paid for.
-    pub fn take_stale_lists(&mut self, max_count: usize) -> Vec<u32> {
-        let mut lists = Vec::new();
-        while lists.len() < max_count && self.rebuild_credit > 0.0 {
-            let Some(list) = self.stale_lists.pop_front() else {
-                self.rebuild_credit = 0.0;
-                break;
-            };
-            let state = &mut self.lists[list as usize];
-            if take(&mut state.is_stale) && self.live_lists.contains(list) && !state.is_small {
-                self.rebuild_credit -= f32::from(take(&mut state.new_entry_count));
-                lists.push(list);
-            }
+    /// Makes the present size of `list` the one that its centroid was chosen for.
+    pub fn accept_size(&mut self, list: u32) {
+        self.lists[list as usize].reset_min_size();
+        if self.lists[list as usize].size == 0 {
+            self.mark_small(list);
         }
-        lists
     }
 
     pub fn mark_small(&mut self, list: u32) {
@@ -149,12 +132,15 @@ impl LayerState {
 
     /// Takes up to `max_count` of the lists that are still below their minimum size.
     pub fn take_small_lists(&mut self, max_count: usize) -> Vec<u32> {
-        let lists = (self.small_lists).drain(..max_count.min(self.small_lists.len()));
+        let lists = self
+            .small_lists
+            .drain(..max_count.min(self.small_lists.len()));
+        // A queued list may have been replaced, and its state freed.
+        let lists = lists.filter(|&list| self.live_lists.contains(list));
         let lists = lists.filter(|&list| {
             let state = &mut self.lists[list as usize];
             // The last list of a layer has no neighbor to merge into.
             take(&mut state.is_small)
-                && self.live_lists.contains(list)
                 && (state.size == 0
                     || state.get_size() < self.entry_count.min(state.min_size.into()))
         });
@@ -162,11 +148,7 @@ impl LayerState {
     }
 
     pub fn prefetch_locations(&self, item: u32) {
-        prefetch(
-            self.locations
-                .get(item as usize..=item as usize)
-                .unwrap_or_default(),
-        );
+        self.locations.prefetch_element(item as usize);
     }
 
     pub fn prefetch_list(&self, list: u32) {
@@ -189,7 +171,12 @@ pub(super) struct WriterState {
     pub slots: SlotSet,
     pub slot_hashes: SlotHashes,
     pub copies: CopyState,
+    pub image: ImageState,
     pub deferred_steps: DeferredSteps<DeferredStep>,
+    /// The entries that training may visit before the next insert. Negative after a long step.
+    pub visit_budget: isize,
+    /// The number of vectors at the last [`Generation::review_scale`].
+    pub reviewed_vector_count: usize,
 }
 
 impl WriterState {
@@ -223,8 +210,7 @@ impl Generation {
 
     pub fn get_memory_bytes(&self) -> usize {
         let layer_bytes = self.state.layers.iter().map(|state| {
-            state.lists.capacity() * size_of::<ListState>()
-                + state.locations.capacity() * size_of::<[Location; 2]>()
+            state.lists.capacity() * size_of::<ListState>() + state.locations.get_memory_bytes()
         });
         layer_bytes.sum::<usize>()
             + self.state.slot_hashes.get_memory_bytes()
@@ -243,7 +229,9 @@ pub(super) struct Writer<'a> {
 impl Writer<'_> {
     /// Returns how many times the work of a step on one thread a step should do.
     pub fn get_step_scale(&self) -> usize {
-        (self.context.thread_pool).map_or(1, |pool| 4 * pool.current_num_threads())
+        self.context
+            .thread_pool
+            .map_or(1, |pool| 4 * pool.current_num_threads())
     }
 
     /// Makes room for `slots` at once. Slots in no order would otherwise cause many reallocations.
@@ -253,32 +241,20 @@ impl Writer<'_> {
                 max_slot < COPY_SET_FLAG,
                 "slot {max_slot} is not below {COPY_SET_FLAG}"
             );
-            grow_to_index(
-                &mut self.state.layers[0].locations,
-                max_slot as usize,
-                [Location::NONE; 2],
-            );
+            self.state.layers[0]
+                .locations
+                .grow_to_index(max_slot as usize, [Location::NONE; 2]);
             self.state
                 .slot_hashes
                 .reserve_slots(&self.tree.exact_matches, max_slot);
         }
     }
 
-    /// Records that the present lists were trained on `vector_count` vectors.
-    pub fn record_training(&mut self, vector_count: usize) {
-        self.tree
-            .trained_vector_count
-            .store(vector_count, Ordering::Relaxed);
-
+    /// Treats every centroid as chosen for the present entries of its list.
+    pub fn reset_maintenance(&mut self) {
         for state in &mut self.state.layers {
-            state.stale_lists.clear();
-            for list in state.live_lists.clone().iter() {
-                state.lists[list as usize].reset_min_size();
-                state.lists[list as usize].is_stale = false;
-                if state.lists[list as usize].size == 0 {
-                    state.mark_small(list);
-                }
-            }
+            let lists = state.live_lists.clone();
+            lists.iter().for_each(|list| state.accept_size(list));
         }
     }
 
@@ -302,110 +278,42 @@ impl Writer<'_> {
         chunk_length: usize,
         map: impl Fn(&[T]) -> R + Sync,
     ) -> Vec<R> {
-        match self.context.thread_pool {
-            Some(pool) if inputs.len() > chunk_length => {
-                pool.install(|| inputs.par_chunks(chunk_length).map(&map).collect())
-            }
-            _ if inputs.is_empty() => Vec::new(),
-            _ => vec![map(inputs)],
-        }
+        map_chunks(self.context.thread_pool, inputs, chunk_length, map)
     }
 
     /// Returns the rotated vectors of `items`, one after another.
     pub fn load_vectors(&self, level: usize, items: &[u32]) -> Vec<f32> {
-        let dimension = self.tree.get_dimension();
-        let mut vectors = vec![0.0; items.len() * dimension];
-        let outputs = vectors.chunks_exact_mut(dimension);
-        if level > 0 {
-            let layer = &self.tree.layers[level - 1];
-            items
-                .iter()
-                .for_each(|&list| prefetch(layer.get_centroid(list).lines));
-            outputs
-                .zip(items)
-                .for_each(|(output, &list)| layer.get_centroid(list).read(output));
-            return vectors;
-        }
-        let (source, mut normalized) = (self.context.vectors, Vec::new());
-        for (slot, output) in prefetch_ahead(source, dimension, items).zip(outputs) {
-            let mut vector = source.get_vector(slot);
-            if self.tree.metric == Metric::Cosine {
-                // Normalizing before rotating, as searches do, gives equal vectors equal hashes.
-                vector.clone_into(&mut normalized);
-                normalize(&mut normalized);
-                vector = &normalized;
-            }
-            self.tree
-                .rotate_scaled(vector, self.tree.get_scale(), output);
-        }
-        vectors
+        self.tree.load_vectors(self.context.vectors, level, items)
     }
 
     /// Gives the distinct `items` entries in their best lists, splitting lists that overflow.
-    pub fn insert_items(&mut self, level: usize, items: &[u32]) {
-        self.insert_batches(level, items, |writer, batch| {
-            let plans = writer.plan_best_lists_in_parallel(level, batch);
-            plans
-                .iter()
-                .flat_map(|plan| writer.apply_plan(level, plan, true))
-                .collect()
-        });
-    }
-
-    /// Does the same as [`Self::insert_items`] for rows that have no entry.
-    pub fn insert_rows(&mut self, slots: &[u32]) {
-        self.reserve_slots(slots.iter().copied());
-        self.state.slots.insert_all(slots);
-        match self.context.thread_pool {
-            Some(pool) => {
-                self.insert_batches(0, slots, |writer, batch| writer.place_new_rows(pool, batch))
-            }
-            None => self.insert_items(0, slots),
-        }
-    }
-
-    /// Plans chunks of `slots` on `pool`, and applies each plan while the later ones are computed.
-    fn place_new_rows(&mut self, pool: &ThreadPool, slots: &[u32]) -> Vec<Overflow> {
-        // Planning a new row reads only centroids and the live lists, and applying changes neither.
-        let mut planning_state = WriterState::default();
-        planning_state.layers[0].live_lists = self.state.layers[0].live_lists.clone();
-        let planner = &Writer {
-            tree: self.tree,
-            state: &mut planning_state,
-            context: self.context,
-        };
-        pool.in_place_scope_fifo(|scope| {
-            let spawn_planning = |slots| {
-                let (sender, receiver) = sync_channel(1);
-                // Sending fails only if the receiving thread has panicked.
-                scope.spawn_fifo(move |_| drop(sender.send(planner.plan_best_lists(0, slots))));
-                receiver
-            };
-            let chunks = slots.chunks(get_plan_length(slots.len()));
-            let receivers: Vec<_> = chunks.map(spawn_planning).collect();
-            (receivers.into_iter().flatten())
-                .flat_map(|plan| self.apply_plan(0, &plan, true))
-                .collect()
-        })
-    }
-
-    /// Calls `place_batch` for consecutive batches of `items`, and splits the lists that overflow.
-    fn insert_batches(
-        &mut self,
-        level: usize,
-        mut items: &[u32],
-        place_batch: impl Fn(&mut Self, &[u32]) -> Vec<Overflow>,
-    ) {
-        while !items.is_empty() {
-            // A batch chooses among the lists that existed before it, so it must be small beside them.
-            let state = &self.state.layers[level];
-            let batch_length = (5 * (state.lists.len() - state.unused_lists.len())).max(32);
-            let batch;
-            (batch, items) = items.split_at(batch_length.min(items.len()));
-            let overflow = place_batch(self, batch);
+    /// `are_new` is false for items that only move.
+    pub fn insert_items(&mut self, level: usize, mut items: &[u32], are_new: bool) {
+        while let Some(batch) = self.take_batch(level, &mut items) {
+            let overflow = self.place_items(level, batch, are_new);
             self.split_lists(level, overflow);
-            self.reclaim();
         }
+    }
+
+    /// Does the same as [`Self::insert_items`] for rows that have no entry, and trains in proportion.
+    pub fn insert_rows(&mut self, mut slots: &[u32]) {
+        self.reserve_slots(slots.iter().copied());
+        self.state.slots.insert_all(Slot::from_numbers(slots));
+        while let Some(batch) = self.take_batch(0, &mut slots) {
+            let overflow = self.place_items(0, batch, true);
+            self.split_lists(0, overflow);
+            self.train_after_insert(batch.len());
+        }
+    }
+
+    /// Splits the next batch off `items`. It chooses among the lists that existed before it, so it must
+    /// be small beside them.
+    fn take_batch<'i>(&self, level: usize, items: &mut &'i [u32]) -> Option<&'i [u32]> {
+        let state = &self.state.layers[level];
+        let length = (5 * (state.lists.len() - state.unused_lists.len())).max(32);
+        items
+            .split_off(..length.min(items.len()))
+            .filter(|batch| !batch.is_empty())
     }
 
     /// Adds an entry to `list` that takes over the location `source` of `item`. Returns `false` if
@@ -431,6 +339,9 @@ impl Writer<'_> {
         }
         let location = Location::new(list, position);
         let stored_item = if level == 0 {
+            if source == Location::NONE || source.get_list() != list {
+                self.state.image.record_move(item);
+            }
             self.state.copies.get_item(item)
         } else {
             item
@@ -444,29 +355,6 @@ impl Writer<'_> {
         state.replace_location(item, source, location);
         state.entry_count += 1;
         true
-    }
-
-    /// Makes `list` due for a new centroid once enough of its entries postdate the current one.
-    pub fn count_new_entry(&mut self, level: usize, list: u32) {
-        let state = &mut self.state.layers[level];
-        let list_state = &mut state.lists[list as usize];
-        list_state.new_entry_count = list_state.new_entry_count.saturating_add(1);
-        let size = (list_state.size).clamp(
-            if level == 0 {
-                MIN_TESTED_ROW_COUNT
-            } else {
-                MIN_TESTED_CENTROID_COUNT
-            },
-            u8::MAX.into(),
-        );
-        if list_state.new_entry_count as f32 > STALE_FRACTION * size as f32
-            && !std::mem::replace(&mut list_state.is_stale, true)
-        {
-            state.stale_lists.push_back(list);
-        }
-        if !state.stale_lists.is_empty() {
-            state.rebuild_credit += 1.0;
-        }
     }
 
     /// Counts one current entry fewer in `list`. With `may_merge`, it makes a small list due.
@@ -504,7 +392,12 @@ impl Writer<'_> {
         self.tree.layers[level].clear_entry(location);
         let length = list_state.occupied.get_end();
         self.tree.layers[level].set_length(location.get_list(), length);
-        self.fit_capacity(level, location.get_list(), length);
+        if self.state.layers[level]
+            .live_lists
+            .contains(location.get_list())
+        {
+            self.fit_capacity(level, location.get_list(), length);
+        }
     }
 
     /// Returns the locations of `item` and forgets them.
@@ -524,13 +417,15 @@ impl Writer<'_> {
 
     /// Removes those of `slots` that the tree holds.
     pub fn remove_rows(&mut self, slots: &[u32]) {
+        self.record_peak_sizes();
+        self.state.layers[0].training.forget_rows(slots);
         for slots in slots.chunks(32) {
             for &slot in slots {
                 self.state.layers[0].prefetch_locations(slot);
                 self.state.slot_hashes.prefetch_slot(slot);
             }
             for &slot in slots {
-                self.state.slots.remove(slot);
+                self.state.slots.remove(Slot(slot));
                 self.leave_copy_set(slot);
             }
             self.state
@@ -581,7 +476,8 @@ impl Writer<'_> {
                             .push(DeferredStep::ReuseList { level, list });
                     }
                     DeferredStep::ReuseList { level, list } => {
-                        self.state.layers[level].unused_lists.push(list)
+                        self.tree.layers[level].release_list(list);
+                        self.state.layers[level].unused_lists.insert(list);
                     }
                 }
             }

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidegate_core::Timestamp;
+use tidegate_store::Slot;
 
 /// Replaces the slot of a discarded entry.
-const DISCARDED_SLOT: u32 = u32::MAX;
+const DISCARDED_SLOT: Slot = Slot::NONE;
 /// The most entries that [`Backlog::discard`] visits without letting the store append.
 const ENTRIES_PER_LOCK: usize = 4_096;
 
@@ -46,7 +47,7 @@ struct Positions {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    slot: u32,
+    slot: Slot,
     /// The timestamp of the change batch before the one that inserted the row.
     previous_timestamp: Timestamp,
 }
@@ -100,7 +101,7 @@ impl Backlog {
     }
 
     /// Appends the rows of one change batch and returns the new number of entries.
-    pub fn push(&self, slots: &[u32], previous_timestamp: Timestamp) -> usize {
+    pub fn push(&self, slots: &[Slot], previous_timestamp: Timestamp) -> usize {
         let entries = &mut self.queue.write().entries;
         entries.extend(slots.iter().map(|&slot| Entry {
             slot,
@@ -134,20 +135,20 @@ impl Backlog {
     }
 
     /// Returns the queued slots that were committed through `watermark`.
-    pub fn copy_tail(&self, watermark: Timestamp) -> Vec<u32> {
+    pub fn copy_tail(&self, watermark: Timestamp) -> Vec<Slot> {
         self.copy_front(watermark, usize::MAX)
     }
 
     /// Returns the oldest slots that were committed through `timestamp`: at most `row_count`, and
     /// the rest of the change batch that the last one belongs to.
-    pub fn copy_front(&self, timestamp: Timestamp, row_count: usize) -> Vec<u32> {
+    pub fn copy_front(&self, timestamp: Timestamp, row_count: usize) -> Vec<Slot> {
         let queue = self.queue.read();
         let entries = &queue.entries;
         let limit = entries.get(row_count - 1).map_or(timestamp, |last| {
             last.previous_timestamp.next().min(timestamp)
         });
         let end = entries.partition_point(|entry| entry.previous_timestamp < limit);
-        let mut slots: Vec<u32> = entries.range(..end).map(|entry| entry.slot).collect();
+        let mut slots: Vec<Slot> = entries.range(..end).map(|entry| entry.slot).collect();
         if queue.discarded_count > 0 {
             slots.retain(|&slot| slot != DISCARDED_SLOT);
         }
@@ -176,13 +177,13 @@ impl Backlog {
 
     /// Drops rows that expired before they were indexed, in amortized constant time for each. Slots
     /// that are not queued are ignored. Returns the number of entries visited.
-    pub fn discard(&self, slots: &[u32]) -> usize {
+    pub fn discard(&self, slots: &[Slot]) -> usize {
         let mut positions = self.positions.lock();
         let visited_count = self.record_positions(&mut positions);
         for slots in slots.chunks(ENTRIES_PER_LOCK) {
             let queue = &mut *self.queue.write();
             for &slot in slots {
-                let position = positions.by_slot.get(slot as usize).copied().unwrap_or(0);
+                let position = positions.by_slot.get(slot.to_index()).copied().unwrap_or(0);
                 let index = position.wrapping_sub(queue.first_position) as usize;
                 if let Some(entry) = queue
                     .entries
@@ -206,7 +207,7 @@ impl Backlog {
             for index in first..end.min(first + ENTRIES_PER_LOCK) {
                 let slot = match queue.entries[index].slot {
                     DISCARDED_SLOT => continue,
-                    slot => slot as usize,
+                    slot => slot.to_index(),
                 };
                 if slot >= positions.by_slot.len() {
                     positions.by_slot.resize(slot + 1, 0);
@@ -229,22 +230,22 @@ mod tests {
     #[test]
     fn watermark_stops_before_the_batch_that_overflows_the_tail() {
         let backlog = Backlog::new(3, Timestamp(10));
-        backlog.push(&[1, 2], Timestamp(10));
+        backlog.push(&[Slot(1), Slot(2)], Timestamp(10));
         assert_eq!(backlog.get_watermark(Timestamp(20)), Timestamp(20));
-        backlog.push(&[3, 4], Timestamp(20));
-        backlog.push(&[5], Timestamp(30));
+        backlog.push(&[Slot(3), Slot(4)], Timestamp(20));
+        backlog.push(&[Slot(5)], Timestamp(30));
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp(20));
-        assert_eq!(backlog.copy_tail(Timestamp(20)), [1, 2]);
-        assert_eq!(backlog.copy_front(Timestamp(40), 3), [1, 2, 3, 4]);
+        assert_eq!(backlog.copy_tail(Timestamp(20)), [1, 2].map(Slot));
+        assert_eq!(backlog.copy_front(Timestamp(40), 3), [1, 2, 3, 4].map(Slot));
 
         backlog.pop_front(1);
-        backlog.discard(&[4]);
+        backlog.discard(&[Slot(4)]);
         assert_eq!(backlog.get_row_count(), 3);
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp(30));
-        assert_eq!(backlog.copy_tail(Timestamp(40)), [2, 3, 5]);
+        assert_eq!(backlog.copy_tail(Timestamp(40)), [2, 3, 5].map(Slot));
         backlog.pop_front(1);
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp(40));
-        assert_eq!(backlog.copy_tail(Timestamp(40)), [3, 5]);
+        assert_eq!(backlog.copy_tail(Timestamp(40)), [3, 5].map(Slot));
 
         backlog.set_floor(Timestamp::MAX);
         assert_eq!(backlog.get_watermark(Timestamp::MAX), Timestamp::ZERO);
@@ -261,22 +262,24 @@ mod tests {
         let backlog = Backlog::new(2_048, Timestamp::ZERO);
         // For each slot, the round in which it was last pushed.
         let mut rounds = vec![0; ROW_COUNT as usize];
-        backlog.push(&Vec::from_iter(0..ROW_COUNT), Timestamp::ZERO);
+        backlog.push(&Vec::from_iter((0..ROW_COUNT).map(Slot)), Timestamp::ZERO);
         let mut visited_count = 0;
         for round in 1..=ROUND_COUNT {
             let sample = rand::seq::index::sample(&mut random, ROW_COUNT as usize, ROWS_PER_ROUND);
-            let mut slots: Vec<u32> = sample.iter().map(|slot| slot as u32).collect();
+            let mut slots: Vec<Slot> = sample.iter().map(Slot::from_index).collect();
             visited_count += backlog.discard(&slots);
             let indexed_slots = backlog.copy_front(Timestamp::MAX, 1)[..1].to_vec();
             backlog.pop_front(1);
             slots.extend(indexed_slots);
             slots.sort_unstable();
-            slots.iter().for_each(|&slot| rounds[slot as usize] = round);
+            slots
+                .iter()
+                .for_each(|&slot| rounds[slot.to_index()] = round);
             backlog.push(&slots, Timestamp(round as u64));
             assert_eq!(backlog.get_row_count(), ROW_COUNT as usize);
         }
-        let mut expected = Vec::from_iter(0..ROW_COUNT);
-        expected.sort_by_key(|&slot| rounds[slot as usize]);
+        let mut expected = Vec::from_iter((0..ROW_COUNT).map(Slot));
+        expected.sort_by_key(|&slot| rounds[slot.to_index()]);
         assert_eq!(backlog.copy_tail(Timestamp::MAX), expected);
         let discarded_count = ROUND_COUNT * ROWS_PER_ROUND;
         assert!(

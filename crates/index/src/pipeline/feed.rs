@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidegate_core::{CollectionId, Timestamp};
 use tidegate_filter::Filter;
-use tidegate_store::{CatalogChange, ChangeBatch, ChangeListener, Store, Subscription};
+use tidegate_store::{CatalogChange, ChangeBatch, ChangeListener, Slot, Store, Subscription};
 
 use crate::attribute::AttributeReader;
 use crate::collection::CollectionIndexes;
@@ -28,7 +28,7 @@ pub(crate) struct ExpiredRows {
     previous_timestamp: Timestamp,
     timestamp: Timestamp,
     pub collection: CollectionId,
-    pub slots: Vec<u32>,
+    pub slots: Vec<Slot>,
 }
 
 /// The indexes that follow one subscription, and how far the changes have come.
@@ -184,16 +184,23 @@ impl ChangeFeed {
         drop(retired_collections);
     }
 
-    /// Lets the replacement vector index of a collection take over, unless it was itself replaced.
-    pub fn promote_replacement(&self, id: CollectionId, current: &Arc<CollectionIndexes>) {
+    /// Replaces the indexes of a collection, unless they are no longer `current`. `update` gets the
+    /// timestamp after which new indexes receive the changes.
+    pub fn replace_indexes(
+        &self,
+        id: CollectionId,
+        current: &Arc<CollectionIndexes>,
+        update: impl FnOnce(Timestamp) -> CollectionIndexes,
+    ) {
         let _state = self.state.lock();
         let mut collections = CollectionMap::clone(&self.collections.load());
         if let Some(indexes) = collections
             .get_mut(&id)
             .filter(|indexes| Arc::ptr_eq(indexes, current))
         {
-            *indexes = Arc::new(current.promote_replacement());
+            *indexes = Arc::new(update(self.get_received_timestamp()));
             self.collections.store(Arc::new(collections));
+            self.context.notify_watermark_change();
         }
     }
 
@@ -235,7 +242,8 @@ impl ChangeFeed {
         for event in &batch.catalog_events {
             if matches!(event.change, CatalogChange::Defined) {
                 let id = event.collection.id;
-                (self.context).invalidate_checkpoint(id, previous_timestamp, event.timestamp);
+                self.context
+                    .invalidate_checkpoint(id, previous_timestamp, event.timestamp);
             }
         }
         for collection in &batch.created {
@@ -265,10 +273,19 @@ impl ChangeFeed {
                 .fetch_min(watermark.0, Ordering::Release);
         }
         for event in &batch.catalog_events {
-            if matches!(event.change, CatalogChange::Renamed)
-                && let Some(indexes) = collections.get_mut(&event.collection.id)
-            {
-                Arc::make_mut(indexes).name = Arc::from(&*event.collection.name);
+            let collection = &*event.collection;
+            match (&event.change, collections.get_mut(&collection.id)) {
+                (CatalogChange::Renamed, Some(indexes)) => {
+                    Arc::make_mut(indexes).name = Arc::from(&*collection.name);
+                }
+                (CatalogChange::TextAttributesSet, Some(indexes)) => {
+                    let updated =
+                        indexes.replace_text_index(&self.context, collection, previous_timestamp);
+                    state
+                        .retired_collections
+                        .push(std::mem::replace(indexes, Arc::new(updated)));
+                }
+                _ => {}
             }
         }
         if !batch.dropped.is_empty() {
@@ -308,6 +325,9 @@ impl ChangeListener for ChangeFeed {
                 }
             }
             if !changes.expired.is_empty() {
+                if let Some(indexes) = collections.get(&changes.collection) {
+                    indexes.record_expiry(batch.timestamp);
+                }
                 state.expired_row_count += changes.expired.len();
                 state.expired_rows.push_back(ExpiredRows {
                     previous_timestamp,
@@ -342,9 +362,12 @@ impl ChangeListener for ChangeFeed {
         collection: CollectionId,
         filter: &Filter,
         max_count: usize,
-    ) -> Option<Vec<u32>> {
+    ) -> Option<Vec<Slot>> {
         let collections = self.collections.load();
-        let reader = AttributeReader::open_latest(&collections.get(&collection)?.attributes)?;
+        let indexes = collections.get(&collection)?;
+        let reader = AttributeReader::open_latest(&indexes.attributes)?
+            .with_text(indexes.text.clone(), Timestamp::MAX)
+            .limit_text_lookups(max_count);
         let candidates = reader.select(filter);
         (candidates.get_max_count() <= max_count).then(|| candidates.to_list())
     }

@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
+use tidegate_scheduler::WorkClass;
 
 use super::Pipeline;
 use super::reclaimer::Reclaimer;
 use super::tracked_index::{BATCH_ROWS, Step, Workload};
+use crate::IndexSet;
 use crate::engine_state::EngineState;
 
 /// How often the indexer looks at work that becomes due with time.
@@ -76,11 +78,9 @@ fn run_step(
         let Some(table) = snapshot.get_table(id) else {
             continue;
         };
-        // Long batches, with both indexes at once, keep the thread pool busier. They would delay
+        // Long batches, with all indexes at once, keep the thread pool busier. They would delay
         // the batches of other collections, unless those have none or nothing is served yet.
-        let backlog_row_count = (indexes.vectors.get_backlog_row_count())
-            .max(indexes.attributes.get_backlog_row_count());
-        let is_bulk_load = backlog_row_count >= MIN_BULK_LOAD_ROWS
+        let is_bulk_load = indexes.get_backlog_row_count() >= MIN_BULK_LOAD_ROWS
             && (!pipeline.is_ready()
                 || collections.iter().all(|(&other_id, other)| {
                     other_id == id || other.vectors.get_backlog_row_count() < BATCH_ROWS
@@ -95,20 +95,39 @@ fn run_step(
             },
             thread_pool,
         };
-        let advance_attributes = || indexes.attributes.advance(step).0;
-        let advance_vectors = || indexes.vectors.advance(step);
-        let (attribute_workload, (vector_workload, row_count)) = if is_bulk_load {
-            repeat_during(thread_pool, advance_attributes, advance_vectors)
-        } else {
-            (advance_attributes(), advance_vectors())
+        let advance_all = |set| {
+            indexes
+                .select_indexes(set)
+                .map(|index| index.advance(step).0)
+                .fold(Workload::Idle, Workload::max)
         };
-        workload = workload.max(attribute_workload).max(vector_workload);
+        let advance_others = || advance_all(IndexSet::SERVING - IndexSet::VECTORS);
+        let advance_vectors = || indexes.vectors.advance(step);
+        let (other_workload, (vector_workload, row_count)) = if is_bulk_load {
+            repeat_during(thread_pool, advance_others, advance_vectors)
+        } else {
+            (advance_others(), advance_vectors())
+        };
+        workload = workload.max(other_workload).max(vector_workload);
         engine.catch_up.add_indexed_rows(row_count);
-        if let Some(replacement) = &indexes.replacement {
-            workload = workload.max(replacement.advance(step).0);
+        if indexes.select_indexes(!IndexSet::SERVING).next().is_some() {
+            let build_indexes = || advance_all(!IndexSet::SERVING);
+            let result = WorkClass::Maintenance.try_run_with_pool(thread_pool, build_indexes);
+            workload = workload.max(result.unwrap_or(Workload::Deferred));
         }
-        if indexes.is_replacement_ready(available_timestamp) {
-            feed.promote_replacement(id, indexes);
+        if let Some(promoted) = indexes.promote_new_indexes(available_timestamp) {
+            feed.replace_indexes(id, indexes, |_| promoted);
+        } else if indexes.attribute_replacement.is_none()
+            && indexes.attributes.structure.is_rebuild_due()
+        {
+            feed.replace_indexes(id, indexes, |timestamp| {
+                indexes.start_attribute_replacement(
+                    &engine.context,
+                    table.get_collection(),
+                    timestamp,
+                )
+            });
+            workload = Workload::Due;
         }
         if engine.context.is_stopping() {
             return workload;

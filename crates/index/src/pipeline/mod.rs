@@ -14,7 +14,6 @@ pub(crate) mod history;
 pub(crate) mod indexer;
 mod reclaimer;
 pub(crate) mod tracked_index;
-pub(crate) mod training_schedule;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -26,7 +25,7 @@ use tidegate_store::{Store, Subscription};
 use self::feed::ChangeFeed;
 use crate::context::EngineContext;
 
-/// One subscription and its indexes. A state transfer replaces the whole pipeline.
+/// One subscription and its indexes. A reset of the store replaces the whole pipeline.
 pub(crate) struct Pipeline {
     pub feed: Arc<ChangeFeed>,
     pub subscription: Subscription,
@@ -51,7 +50,10 @@ impl Pipeline {
     /// Keeps the floor from passing `timestamp` for the history duration, unless that would keep
     /// more history than the longest request needs.
     pub fn retain_history(&self, timestamp: Timestamp) {
-        let age = (self.feed.get_received_timestamp()).saturating_duration_since(timestamp);
+        let age = self
+            .feed
+            .get_received_timestamp()
+            .saturating_duration_since(timestamp);
         // Most calls only read the shared value.
         if timestamp.0 < self.oldest_request.load(Ordering::Relaxed)
             && age.as_millis() <= MAX_TIMEOUT_MS.into()
@@ -75,15 +77,21 @@ impl Pipeline {
         self.subscription.raise_floor(target)
     }
 
+    /// Returns the lowest timestamp at which a view can be opened.
+    fn get_floor(&self) -> Timestamp {
+        let floor = Timestamp(self.floor.load(Ordering::Acquire).max(1));
+        floor.max(self.subscription.get_complete_timestamp())
+    }
+
     /// Returns whether an index whose watermark is `watermark` can serve reads.
     pub fn can_serve(&self, watermark: Timestamp) -> bool {
-        !self.feed.is_reset() && watermark.0 >= self.floor.load(Ordering::Acquire).max(1)
+        !self.feed.is_reset() && watermark >= self.get_floor()
     }
 
     /// Returns whether every serving index can serve reads.
     pub fn is_ready(&self) -> bool {
-        let floor = Timestamp(self.floor.load(Ordering::Acquire).max(1));
         !self.feed.is_reset()
-            && (!self.feed.is_stalled() || self.feed.get_lowest_watermark() >= floor)
+            && self.feed.get_available_timestamp() >= self.subscription.get_complete_timestamp()
+            && (!self.feed.is_stalled() || self.feed.get_lowest_watermark() >= self.get_floor())
     }
 }

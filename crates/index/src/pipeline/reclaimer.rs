@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_store::{Snapshot, has_external_vectors};
+use tidegate_store::{Slot, Snapshot, has_external_vectors};
 
 use super::Pipeline;
 use super::feed::CollectionMap;
@@ -82,9 +82,12 @@ impl Reclaimer {
         let is_history_too_large = pipeline.is_memory_low.load(Ordering::Relaxed)
             && has_large_history(snapshot, pipeline.feed.get_expired_row_count());
         let history_start = if is_history_too_large {
-            (self.history).advance(now, available, duration.min(LOW_MEMORY_HISTORY_DURATION))
+            self.history
+                .advance(now, available, duration.min(LOW_MEMORY_HISTORY_DURATION))
         } else {
-            (self.history.advance(now, available, duration)).min(oldest_request)
+            self.history
+                .advance(now, available, duration)
+                .min(oldest_request)
         };
         let target = self
             .choose_floor(pipeline, &collections, snapshot, available)
@@ -93,7 +96,7 @@ impl Reclaimer {
         let oldest_view = pipeline.raise_floor(target.max(self.floor));
         let expired_rows;
         (expired_rows, self.floor) = pipeline.feed.take_expired_rows(oldest_view);
-        let mut expired_slots = FxHashMap::<_, Vec<u32>>::default();
+        let mut expired_slots = FxHashMap::<_, Vec<Slot>>::default();
         for rows in expired_rows {
             expired_slots
                 .entry(rows.collection)
@@ -142,15 +145,16 @@ fn has_large_history(snapshot: &Snapshot, expired_row_count: usize) -> bool {
     let stride = live_row_count.div_ceil(SAMPLE_SLOT_COUNT);
     let (mut live_bytes, mut expired_bytes) = (0, 0);
     for table in snapshot.list_tables() {
-        let dimension = table.get_collection().settings.dimension;
-        let vector_bytes = match has_external_vectors(dimension) {
+        let settings = table.get_collection().settings;
+        let vector_bytes = match has_external_vectors(settings.dimension) {
             true => 0,
-            false => dimension * size_of::<f32>(),
+            false => settings.get_vector_bytes(),
         };
         let slot_count = table.get_slot_count();
-        for (slot, row) in table.read_rows((0..slot_count).step_by(stride)) {
-            let weight = stride.min((slot_count - slot) as usize);
-            let bytes = weight * (row.id.len() + row.attributes.len() + vector_bytes);
+        for (slot, row) in table.read_rows((0..slot_count).step_by(stride).map(Slot)) {
+            let weight = stride.min((slot_count - slot.0) as usize);
+            let bytes =
+                weight * (row.id.len() + row.attributes.get_heap_size_bytes() + vector_bytes);
             match table
                 .get_lifetime(slot)
                 .map(|lifetime| lifetime.expiry_timestamp)

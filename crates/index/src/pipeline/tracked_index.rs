@@ -1,14 +1,20 @@
 //! An index together with its position in the change stream.
 
+use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tidegate_core::Timestamp;
-use tidegate_store::TableView;
+use tidegate_scheduler::WorkClass;
+use tidegate_store::{Slot, TableView};
 
 use super::backlog::Backlog;
+use crate::checkpoint::ImageFiles;
+use crate::checkpoint::parts::{ImageReader, ImageWriter};
+use crate::image::Part;
 use crate::slot_set::SlotSet;
 
 /// The backlog at which rows move from the tail to the main structure, by default.
@@ -17,30 +23,41 @@ pub(crate) const BATCH_ROWS: usize = 256;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
 /// The thread pool costs extra CPU, so it takes only batches that one thread would need this long for.
 const MAX_SERIAL_DURATION: Duration = Duration::from_millis(60);
+/// A thread pool that was slower than one thread is not used again for this long.
+const POOL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The assumed cost of a row until one batch has been timed.
 const INITIAL_ROW_DURATION: Duration = Duration::from_micros(50);
 const MIN_BATCH_LIMIT: usize = 3 * BATCH_ROWS;
 const MAX_BATCH_ROWS: usize = 65_536;
 
-/// What the pipeline needs of a main structure. Only the indexer thread calls these methods.
+/// What the pipeline needs of a main structure. Only the indexer thread changes it.
 pub(crate) trait DerivedIndex: Send + Sync {
     /// Returns the name that the status shows.
     fn get_name(&self) -> &'static str;
 
-    /// Fills the empty structure from a checkpoint if there is one, and returns the slots loaded.
-    /// They must be visible in `table` and committed through `start_timestamp`.
-    fn restore(
-        &self,
-        _table: TableView<'_>,
-        _start_timestamp: Timestamp,
-        _thread_pool: &ThreadPool,
-    ) -> SlotSet {
-        SlotSet::default()
+    /// Declares, before any row is added, that the rows through `start_timestamp` precede the change stream.
+    fn set_start_timestamp(&self, _start_timestamp: Timestamp) {}
+
+    /// Fills the empty structure from its [image](crate::image), and returns the slots loaded. An
+    /// error leaves it empty.
+    fn load(&self, image: &ImageReader<'_>, thread_pool: &ThreadPool) -> io::Result<SlotSet>;
+
+    /// Writes the parts that `image` lacks, and updates its header. The checkpointer thread calls it
+    /// during changes.
+    fn save(&self, image: &mut ImageWriter<'_>) -> io::Result<()>;
+
+    /// Returns `part` without any data of the rows whose slot is [`Slot::NONE`], or `None` if only a new
+    /// base would remove that.
+    fn erase_rows(&self, part: Part) -> Option<Part>;
+
+    /// Returns a number that rises with each change, other than of the rows, that is worth a save.
+    fn get_revision(&self) -> usize {
+        0
     }
 
     /// Adds rows. Those that preceded the change stream come first, by ascending slot. Later ones
     /// come in commit order, in whole change batches unless `accepts_partial_batches` is true.
-    fn insert(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
+    fn insert(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
 
     fn accepts_partial_batches(&self) -> bool;
 
@@ -49,7 +66,7 @@ pub(crate) trait DerivedIndex: Send + Sync {
         BATCH_ROWS
     }
 
-    fn remove(&self, slots: &[u32], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
+    fn remove(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
 
     /// Does or schedules deferred work, and returns whether to call it again.
     fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool;
@@ -93,26 +110,41 @@ pub(crate) struct Step<'a> {
 /// A main structure, its backlog, and the record of which slots it holds.
 pub(crate) struct TrackedIndex<I: ?Sized = dyn DerivedIndex> {
     pub backlog: Backlog,
+    pub image: ImageFiles,
     /// The backlog receives the rows committed after this timestamp.
     start_timestamp: Timestamp,
     /// How many rows from before the start remain to be indexed.
     initial_row_count: AtomicUsize,
-    progress: Mutex<Progress>,
+    progress: Mutex<IndexProgress>,
     pub structure: I,
 }
 
 /// The state that only the indexer thread uses.
 #[derive(Default)]
-struct Progress {
+struct IndexProgress {
     phase: Phase,
     indexed_slots: SlotSet,
     /// Slots that are expired and still in the structure.
-    removable_slots: Vec<u32>,
+    removable_slots: Vec<Slot>,
     batch_limit: usize,
     /// How long one thread takes to insert a row, averaged over recent batches.
     row_duration: Duration,
+    /// When the thread pool last took longer than that.
+    pool_starved_at: Option<Instant>,
     waiting_since: Option<Instant>,
     is_maintenance_due: bool,
+}
+
+impl IndexProgress {
+    /// Returns whether the indexer's thread would clear the tail sooner than a pool of `thread_count`
+    /// threads beside searches. Searches outrank the pool and each scans the tail, so an overload
+    /// that starved the pool would sustain itself.
+    fn is_pool_slower(&self, thread_count: usize, now: Instant) -> bool {
+        let is_starved = self
+            .pool_starved_at
+            .is_some_and(|time| now < time + POOL_RETRY_DELAY);
+        matches!(self.phase, Phase::Streaming) && (thread_count == 1 || is_starved)
+    }
 }
 
 #[derive(Default)]
@@ -133,6 +165,7 @@ impl<I: DerivedIndex> TrackedIndex<I> {
     /// because a restore keeps only the rows that exist by then.
     pub fn new(
         structure: I,
+        header_path: PathBuf,
         tail_limit: usize,
         start_timestamp: Timestamp,
         existing_row_count: Option<usize>,
@@ -144,15 +177,24 @@ impl<I: DerivedIndex> TrackedIndex<I> {
         };
         Self {
             backlog: Backlog::new(tail_limit, floor),
+            image: ImageFiles::new(header_path, !matches!(phase, Phase::Streaming)),
             start_timestamp,
             initial_row_count: AtomicUsize::new(existing_row_count.unwrap_or(0)),
-            progress: Mutex::new(Progress {
+            progress: Mutex::new(IndexProgress {
                 phase,
                 batch_limit: MIN_BATCH_LIMIT,
                 row_duration: INITIAL_ROW_DURATION,
-                ..Progress::default()
+                ..IndexProgress::default()
             }),
             structure,
+        }
+    }
+
+    /// Makes the index ignore its saved image, and be built from the rows alone.
+    pub fn skip_load(self) -> Self {
+        Self {
+            image: ImageFiles::new(self.image.header_path, false),
+            ..self
         }
     }
 }
@@ -179,7 +221,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             self.list_initial_rows(progress, step, start_timestamp);
         }
         let row_count = if let Phase::Building { slots, floor } = &mut progress.phase {
-            let batch: Vec<u32> = slots.iter().take(progress.batch_limit).collect();
+            let batch: Vec<Slot> = slots.iter().take(progress.batch_limit).collect();
             for &slot in &batch {
                 slots.remove(slot);
             }
@@ -214,27 +256,28 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
 
     fn list_initial_rows(
         &self,
-        progress: &mut Progress,
+        progress: &mut IndexProgress,
         step: Step<'_>,
         start_timestamp: Timestamp,
     ) {
         let table = step.table;
-        progress.indexed_slots = self
-            .structure
-            .restore(table, start_timestamp, step.thread_pool);
-        let is_missing = |&slot: &u32| {
+        self.structure.set_start_timestamp(start_timestamp);
+        progress.indexed_slots =
+            (self.image).load(&self.structure, table, start_timestamp, step.thread_pool);
+        let is_missing = |&slot: &Slot| {
             !progress.indexed_slots.contains(slot)
+                && table.is_visible(slot)
                 && table
                     .get_lifetime(slot)
                     .is_some_and(|lifetime| lifetime.commit_timestamp <= start_timestamp)
         };
         progress.phase = Phase::Building {
-            slots: table.scan_slots().filter(is_missing).collect(),
+            slots: table.iter_slots().filter(is_missing).collect(),
             floor: table.get_timestamp(),
         };
     }
 
-    fn index_backlog(&self, progress: &mut Progress, step: Step<'_>) -> usize {
+    fn index_backlog(&self, progress: &mut IndexProgress, step: Step<'_>) -> usize {
         match self.backlog.get_row_count() {
             0 => return 0,
             count if count >= self.structure.get_min_batch_rows() => {}
@@ -259,20 +302,24 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         batch.len()
     }
 
-    fn insert(&self, slots: &[u32], progress: &mut Progress, step: Step<'_>) {
+    fn insert(&self, slots: &[Slot], progress: &mut IndexProgress, step: Step<'_>) {
         if slots.is_empty() {
             return;
         }
         let start_time = Instant::now();
-        let is_parallel = self.is_parallel(slots.len(), progress);
+        let is_parallel = self.is_parallel(slots.len(), progress, step.thread_pool);
         self.structure
             .insert(slots, step.table, is_parallel.then_some(step.thread_pool));
         progress.indexed_slots.extend(slots.iter().copied());
+        self.image.record_insertion(slots);
         progress.waiting_since = None;
         progress.is_maintenance_due = true;
         let duration = start_time.elapsed();
         if !is_parallel && slots.len() >= self.structure.get_min_batch_rows() {
             progress.row_duration = (progress.row_duration * 3 + duration / slots.len() as u32) / 4;
+        }
+        if is_parallel && duration > progress.row_duration * slots.len() as u32 {
+            progress.pool_starved_at = Some(Instant::now());
         }
         if slots.len() >= MIN_BATCH_LIMIT {
             let scale = step.batch_duration.div_duration_f32(duration).min(4.0);
@@ -281,8 +328,18 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         }
     }
 
-    /// Returns whether a batch of `row_count` rows should use the thread pool.
-    fn is_parallel(&self, row_count: usize, progress: &Progress) -> bool {
+    /// Returns whether a batch of `row_count` rows should use `thread_pool`.
+    fn is_parallel(
+        &self,
+        row_count: usize,
+        progress: &IndexProgress,
+        thread_pool: &ThreadPool,
+    ) -> bool {
+        let is_serving = WorkClass::Ingest.get_rate().is_some();
+        if is_serving && progress.is_pool_slower(thread_pool.current_num_threads(), Instant::now())
+        {
+            return false;
+        }
         let pending_count = self
             .get_backlog_row_count()
             .max(progress.removable_slots.len());
@@ -293,7 +350,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
 
     /// Takes note of rows that no reader can see any more. Those that are not yet indexed never
     /// will be; the others await [`remove_expired_rows`](Self::remove_expired_rows).
-    pub fn expire_rows(&self, slots: &[u32]) {
+    pub fn expire_rows(&self, slots: &[Slot]) {
         let progress = &mut *self.progress.lock();
         let mut unindexed_slots = Vec::new();
         for &slot in slots {
@@ -332,7 +389,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             self.structure.remove(
                 slots,
                 table,
-                self.is_parallel(slots.len(), progress)
+                self.is_parallel(slots.len(), progress, thread_pool)
                     .then_some(thread_pool),
             );
             progress.removable_slots.truncate(start);
@@ -340,5 +397,25 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         }
         progress.removable_slots.shrink_to(MIN_BATCH_LIMIT);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tail_avoids_a_pool_of_one_thread_and_one_that_was_starved() {
+        let (mut progress, now) = (IndexProgress::default(), Instant::now());
+        assert!(progress.is_pool_slower(1, now) && !progress.is_pool_slower(2, now));
+        progress.pool_starved_at = Some(now);
+        assert!(progress.is_pool_slower(8, now + POOL_RETRY_DELAY / 2));
+        assert!(!progress.is_pool_slower(8, now + POOL_RETRY_DELAY));
+        // No search scans the rows of an index that is being built.
+        progress.phase = Phase::Building {
+            slots: SlotSet::default(),
+            floor: Timestamp::ZERO,
+        };
+        assert!(!progress.is_pool_slower(1, now));
     }
 }

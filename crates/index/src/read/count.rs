@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidegate_core::Result;
 use tidegate_filter::Filter;
-use tidegate_store::TableView;
+use tidegate_store::{Slot, TableView};
 
 use super::ReadView;
 use super::parallel::{visit_chunks, visit_chunks_in_parallel};
@@ -13,7 +13,7 @@ use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
 /// Fewer candidates are counted on the calling thread, and are not worth a column.
-const MIN_PARALLEL_COUNT: usize = 4_096;
+pub(super) const MIN_PARALLEL_COUNT: usize = 4_096;
 /// How many slots ahead the timestamps are prefetched.
 const PREFETCH_DISTANCE: usize = 32;
 
@@ -25,6 +25,23 @@ impl ReadView {
         if let (None, Some(row_count)) = (filter, table.find_visible_row_count()) {
             return Ok(row_count);
         }
+        let add_matches = |count: &mut usize, slots: Vec<Slot>| *count += slots.len();
+        Ok(self.visit_matches(filter, add_matches)?.iter().sum())
+    }
+
+    /// Returns the slots of the rows that pass `filter`, in no particular order.
+    pub(super) fn list_matches(&self, filter: &Filter) -> Result<Vec<Slot>> {
+        Ok(self.visit_matches(Some(filter), Vec::extend)?.concat())
+    }
+
+    /// Passes the slots of the rows that pass `filter` to `visit`, with the state of one thread, and
+    /// returns the states.
+    fn visit_matches<S: Default + Send>(
+        &self,
+        filter: Option<&Filter>,
+        visit: impl Fn(&mut S, Vec<Slot>) + Sync,
+    ) -> Result<Vec<S>> {
+        let table = self.get_table()?;
         let reader = filter.and_then(|_| self.read_attributes());
         let mut count = Count {
             table,
@@ -39,28 +56,31 @@ impl ReadView {
             count.candidates = candidates.to_slot_set();
             if max_count >= MIN_PARALLEL_COUNT {
                 let failures = reader.select_failures(filter);
-                (indexes.attributes.structure)
+                indexes
+                    .attributes
+                    .structure
                     .record_row_tests(&failures, table.get_collection().id);
                 let tail = reader.get_tail().iter().copied().collect();
                 count.doubtful_slots = Some((failures.create_column_filter(), tail));
             }
         }
         let slot_count = table.get_slot_count() as usize;
-        let add_matches = |match_count: &mut usize, slots: Range<usize>| {
-            *match_count +=
-                count.count_matches(count.list_candidates(slots.start as u32..slots.end as u32));
-        };
         if max_count < MIN_PARALLEL_COUNT {
-            let slots = count.list_candidates(0..slot_count as u32);
-            let mut match_count = 0;
+            let (slots, mut state) = (count.list_candidates(0..slot_count as u32), S::default());
             visit_chunks(slots.len(), |chunk| {
-                match_count += count.count_matches(slots[chunk].to_vec());
+                visit(&mut state, count.select_matches(slots[chunk].to_vec()));
             })?;
-            return Ok(match_count);
+            return Ok(vec![state]);
         }
-        Ok(visit_chunks_in_parallel(slot_count, || 0, add_matches)?
-            .iter()
-            .sum())
+        let visit_range = |state: &mut S, slots: Range<usize>| {
+            let candidates = count.list_candidates(slots.start as u32..slots.end as u32);
+            visit(state, count.select_matches(candidates));
+        };
+        Ok(visit_chunks_in_parallel(
+            slot_count,
+            S::default,
+            visit_range,
+        )?)
     }
 }
 
@@ -75,16 +95,16 @@ struct Count<'a> {
 }
 
 impl Count<'_> {
-    fn list_candidates(&self, range: Range<u32>) -> Vec<u32> {
+    fn list_candidates(&self, range: Range<u32>) -> Vec<Slot> {
         match &self.candidates {
             Some(candidates) => candidates.list_range(range),
-            None => range.collect(),
+            None => range.map(Slot).collect(),
         }
     }
 
-    fn count_matches(&self, mut slots: Vec<u32>) -> usize {
+    fn select_matches(&self, mut slots: Vec<Slot>) -> Vec<Slot> {
         let Some(filter) = self.filter else {
-            return self.count_visible_rows(&slots);
+            return self.select_visible_slots(&slots);
         };
         let mut certain_slots = Vec::new();
         if let Some((columns, tail)) = &self.doubtful_slots {
@@ -92,23 +112,27 @@ impl Count<'_> {
             columns.test_slots(&slots, &mut can_fail);
             let mut can_fail = can_fail.into_iter();
             let is_certain =
-                |slot: &mut u32| can_fail.next() == Some(false) && !tail.contains(*slot);
+                |slot: &mut Slot| can_fail.next() == Some(false) && !tail.contains(*slot);
             certain_slots = slots.extract_if(.., is_certain).collect();
         }
-        let rows = self.table.read_rows(slots.into_iter());
-        rows.filter(|(_, row)| filter.matches(row.attributes))
-            .count()
-            + self.count_visible_rows(&certain_slots)
+        let rows = self
+            .table
+            .read_matching_rows(slots.into_iter(), Some(filter));
+        let mut matches = self.select_visible_slots(&certain_slots);
+        matches.extend(rows.map(|(slot, _)| slot));
+        matches
     }
 
-    fn count_visible_rows(&self, slots: &[u32]) -> usize {
+    fn select_visible_slots(&self, slots: &[Slot]) -> Vec<Slot> {
         let mut upcoming = slots.iter().skip(PREFETCH_DISTANCE);
-        let is_visible = |&&slot: &&u32| {
+        let is_visible = |&&slot: &&Slot| {
             upcoming
                 .next()
                 .inspect(|&&slot| self.table.prefetch_version(slot));
             self.table.is_visible(slot)
         };
-        slots.iter().filter(is_visible).count()
+        let mut visible_slots = Vec::with_capacity(slots.len());
+        visible_slots.extend(slots.iter().filter(is_visible));
+        visible_slots
     }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tidegate_store::Slot;
+
 use super::parallel::{visit_chunks, visit_chunks_in_parallel};
 use super::top_hits::TopHits;
 use crate::vector_index::Reranker;
@@ -13,14 +15,16 @@ const MIN_PARALLEL_BYTES: usize = 16 << 20;
 #[derive(Clone, Copy)]
 pub(crate) enum ScanInput<'a> {
     AllSlots,
-    Slots(&'a [u32]),
+    Slots(&'a [Slot]),
 }
 
 /// Submits every row of `input` to `hits`, unless the executor cancels the read.
 pub(crate) fn scan_exactly(input: ScanInput<'_>, hits: &mut TopHits<'_>) {
     let criteria = hits.criteria;
     let scan_range = |hits: &mut TopHits<'_>, range: Range<usize>| match input {
-        ScanInput::AllSlots => range.for_each(|slot| hits.submit(slot as u32)),
+        ScanInput::AllSlots => {
+            hits.submit_range(Slot::from_index(range.start)..Slot::from_index(range.end))
+        }
         ScanInput::Slots(slots) => hits.rerank(&slots[range]),
     };
     let length = match input {

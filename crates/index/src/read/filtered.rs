@@ -11,14 +11,15 @@
 //! | matches a small share, without codes or columns | search the vector index, which tests the candidates on a bitmap |
 //! | matches a large share, without columns | search the vector index, and parse the attributes of the candidates |
 
-use tidegate_core::IndexKind;
 use tidegate_filter::Filter;
+use tidegate_store::Slot;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::search::{Structure, search_partial_index};
 use super::top_hits::{Criteria, TopHits};
 use crate::attribute::{AttributeReader, Candidates, ColumnFilter, SCORED_ROWS_PER_HIT};
-use crate::calibration::{IndexCalibration, MIN_SAMPLED_K, SearchClass};
+use crate::calibration::model::SearchRule;
+use crate::calibration::{IndexCalibration, MIN_SAMPLED_K};
 use crate::collection::CollectionIndexes;
 use crate::slot_filter::SlotFilter;
 use crate::vector_index::Reranker;
@@ -31,6 +32,8 @@ const SCAN_ROWS_PER_HIT: usize = 20;
 /// An unfiltered search at effort 1 takes as long as a scan of this many codes for each fourth root
 /// of the row count.
 const CODES_PER_SEARCH_FACTOR: f32 = 1_200.0;
+/// Plans assume at least this effort, because a filter can make a search harder than the samples.
+const MIN_FILTERED_EFFORT: f32 = 2.0;
 /// A search's cost grows with this power of the rank of its last hit among all rows.
 const RANK_EXPONENT: f32 = 0.35;
 /// The same for hits that lie further than the share of matching rows explains.
@@ -38,7 +41,7 @@ const DISTANT_RANK_EXPONENT: f32 = 0.5;
 /// A search ends early only at this multiple of the expected rank, which exceeds its sampling error.
 const MIN_RANK_RATIO: f32 = 2.0;
 /// A search whose last hit lies beyond this rank for each hit counts toward a partial index.
-const MAX_CHEAP_RANK_PER_HIT: f32 = 16.0;
+const MAX_INTERACTIVE_RANK_PER_HIT: f32 = 16.0;
 /// Without columns, the index scores the rows that it rejects, which costs this many times as much.
 const NO_COLUMN_COST_RATIO: f32 = 3.2;
 /// A longer list has hardly more rows than the index has to search.
@@ -58,25 +61,29 @@ pub(super) struct FilteredSearch<'a> {
     pub reader: &'a AttributeReader,
     pub candidates: Candidates<'a>,
     /// The tail of the vector index.
-    pub tail: &'a [u32],
+    pub tail: &'a [Slot],
 }
 
 impl FilteredSearch<'_> {
-    /// Fills `hits` with min(k, matching rows) rows. Without `effort`, they are the true nearest.
-    pub fn run(&self, effort: Option<f32>, hits: &mut TopHits<'_>) {
+    /// Fills `hits` with min(k, matching rows) rows. Without `rule`, they are the true nearest.
+    pub fn run(&self, rule: Option<&SearchRule>, hits: &mut TopHits<'_>) {
         let min_length = 2 * SCORED_ROWS_PER_HIT * hits.criteria.k;
         if self.candidates.get_list_length() > min_length {
-            self.get_calibration().record_search(SearchClass::Filtered);
-            if effort.is_some_and(|effort| self.search_approximately(effort, hits)) {
+            self.get_calibration().record_search();
+            if rule.is_some_and(|rule| self.search_approximately(rule, hits)) {
                 return;
             }
         }
         let slots = if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             Some(self.candidates.to_list())
         } else {
-            (self.candidates.to_slot_set()).map(|slots| slots.iter().collect())
+            self.candidates
+                .to_slot_set()
+                .map(|slots| slots.iter().collect())
         };
-        let input = (slots.as_deref()).map_or(ScanInput::AllSlots, ScanInput::Slots);
+        let input = slots
+            .as_deref()
+            .map_or(ScanInput::AllSlots, ScanInput::Slots);
         scan_exactly(input, hits);
     }
 
@@ -85,35 +92,39 @@ impl FilteredSearch<'_> {
     }
 
     /// Returns whether `hits` is complete.
-    fn search_approximately(&self, effort: f32, hits: &mut TopHits<'_>) -> bool {
+    fn search_approximately(&self, rule: &SearchRule, hits: &mut TopHits<'_>) -> bool {
         let Criteria { table, k, .. } = hits.criteria;
         let fraction = self.candidates.estimate_fraction();
         let rank = k as f32 / fraction;
         // Costs are in codes scanned.
         let index_cost = CODES_PER_SEARCH_FACTOR
             * (table.get_row_count() as f32).powf(0.25)
-            * effort
+            * rule.estimate_effort().max(MIN_FILTERED_EFFORT)
             * (rank / MIN_SAMPLED_K as f32).powf(RANK_EXPONENT);
         if self.candidates.get_list_length() as f32 > limit_code_scan(index_cost, hits)
             && let Some(columns) = self.create_column_filter(hits)
         {
             if !self.search_similar_index(index_cost, hits) {
                 hits.rerank(self.reader.get_tail());
-                self.search_index(Some(&columns), effort, index_cost, hits);
+                self.search_index(Some(&columns), rule, index_cost, hits);
             }
-            return hits.is_full();
+            return hits.is_complete();
         }
-        self.scan_or_search(effort, NO_COLUMN_COST_RATIO * index_cost, hits)
+        self.scan_or_search(rule, NO_COLUMN_COST_RATIO * index_cost, hits)
     }
 
     /// Scans codes, or searches an index if that costs less. Returns whether `hits` is complete.
-    fn scan_or_search(&self, effort: f32, index_cost: f32, hits: &mut TopHits<'_>) -> bool {
+    fn scan_or_search(&self, rule: &SearchRule, index_cost: f32, hits: &mut TopHits<'_>) -> bool {
         let fraction = self.candidates.estimate_fraction();
         let code_bytes = self.plan_code_scan(&self.candidates, index_cost, hits);
-        let max_cheap_code_bytes = self.indexes.vectors.structure.get_max_cheap_code_bytes();
-        if code_bytes.is_none_or(|bytes| bytes > max_cheap_code_bytes) {
+        let max_interactive_code_bytes = self
+            .indexes
+            .vectors
+            .structure
+            .get_max_interactive_code_bytes();
+        if code_bytes.is_none_or(|bytes| bytes > max_interactive_code_bytes) {
             if (self.search_similar_index(index_cost, hits) || self.search_superset_index(hits))
-                && hits.is_full()
+                && hits.is_complete()
             {
                 return true;
             }
@@ -121,7 +132,7 @@ impl FilteredSearch<'_> {
         }
         if code_bytes.is_some() {
             self.scan_all_codes(hits);
-            return hits.is_full();
+            return hits.is_complete();
         }
         if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             return false;
@@ -134,10 +145,10 @@ impl FilteredSearch<'_> {
                 scan_exactly(ScanInput::Slots(&slots.iter().collect::<Vec<_>>()), hits);
                 return true;
             }
-            Some(slots) => self.search_index(Some(slots), effort, index_cost, hits),
-            None => self.search_index(None, effort, index_cost, hits),
+            Some(slots) => self.search_index(Some(slots), rule, index_cost, hits),
+            None => self.search_index(None, rule, index_cost, hits),
         }
-        hits.is_full()
+        hits.is_complete()
     }
 
     fn scan_all_codes(&self, hits: &mut TopHits<'_>) {
@@ -158,12 +169,11 @@ impl FilteredSearch<'_> {
 
     /// Returns the filter on columns if it rejects most other rows. Missing columns are requested.
     fn create_column_filter(&self, hits: &TopHits<'_>) -> Option<ColumnFilter<'_>> {
-        // The graph's cost is that of its walk, which columns do not shorten.
-        if self.indexes.vectors.structure.kind != IndexKind::Partitioned {
-            return None;
-        }
         let collection = hits.criteria.table.get_collection().id;
-        (self.indexes.attributes.structure).record_row_tests(&self.candidates, collection);
+        self.indexes
+            .attributes
+            .structure
+            .record_row_tests(&self.candidates, collection);
         self.candidates.create_precise_column_filter()
     }
 
@@ -197,12 +207,13 @@ impl FilteredSearch<'_> {
         let table = hits.criteria.table;
         let match_count = self.candidates.estimate_fraction() * table.get_row_count() as f32;
         let slots = self.candidates.sample_slots(OVERLAP_SAMPLE_SIZE);
-        let sample: Vec<_> = (table.read_rows(slots.into_iter()))
+        let sample: Vec<_> = table
+            .read_rows(slots.into_iter())
             .map(|(_, row)| row.attributes)
-            .filter(|attributes| self.filter.matches(attributes))
+            .filter(|attributes| attributes.matches(self.filter))
             .collect();
         let overlaps = similar_indexes.iter().map(|index| {
-            let covered_rows = sample.iter().filter(|row| index.filter.matches(row));
+            let covered_rows = sample.iter().filter(|row| row.matches(&index.filter));
             let covered_fraction = covered_rows.count() as f32 / sample.len().max(1) as f32;
             let match_fraction = covered_fraction * match_count / index.get_row_count() as f32;
             (covered_fraction, match_fraction.min(1.0), index)
@@ -229,7 +240,9 @@ impl FilteredSearch<'_> {
     /// Searches the partial index of the most selective equality that the filter requires, and
     /// returns whether there is one. The other conditions may differ in each search.
     fn search_superset_index(&self, hits: &mut TopHits<'_>) -> bool {
-        let supersets = (self.filter.iter_required_equalities())
+        let supersets = self
+            .filter
+            .iter_required_equalities()
             .map(|superset| (self.reader.select(&superset).estimate_fraction(), superset));
         let Some((superset_fraction, superset)) =
             supersets.min_by(|left, right| left.0.total_cmp(&right.0))
@@ -261,7 +274,7 @@ impl FilteredSearch<'_> {
     fn search_index(
         &self,
         allowed_slots: Option<&dyn SlotFilter>,
-        effort: f32,
+        rule: &SearchRule,
         index_cost: f32,
         hits: &mut TopHits<'_>,
     ) {
@@ -279,15 +292,19 @@ impl FilteredSearch<'_> {
             f32::INFINITY
         };
         let search = |hits: &mut TopHits<'_>| {
-            structure.search_adaptively(self.indexes, SearchClass::Filtered, &tail, effort, hits)
+            let rule = &mut rule.for_search(hits.get_objective(), hits.criteria.k, true);
+            structure.search(self.indexes, &tail, rule, hits);
         };
         let rank = hits.limit_rank(max_rank, search);
-        if rank > max_rank.min(MAX_CHEAP_RANK_PER_HIT * hit_count) {
+        if rank > max_rank.min(MAX_INTERACTIVE_RANK_PER_HIT * hit_count) {
             self.record_filter_use(self.filter, fraction, hits);
         }
         if rank <= max_rank {
-            (self.get_calibration()).offer_search(SearchClass::Filtered, hits, fraction);
-        } else if (self.plan_code_scan(&self.candidates, list_length, hits)).is_some() {
+            self.get_calibration().offer_search(hits, fraction);
+        } else if self
+            .plan_code_scan(&self.candidates, list_length, hits)
+            .is_some()
+        {
             self.scan_all_codes(hits);
         } else {
             search(hits);

@@ -3,13 +3,17 @@
 mod count;
 mod exact;
 mod filtered;
+mod fusion;
+mod groups;
 mod open;
 mod parallel;
 mod scan;
 pub(crate) mod search;
+mod text;
 pub(crate) mod top_hits;
 mod view;
 
 pub use self::open::{Lag, ReadTarget, ViewRefusal};
 pub use self::scan::{ScanCursor, ScanPage};
+pub use self::text::TextQuery;
 pub use self::view::{CollectionInfo, Hit, ReadView, SearchQuery};

@@ -6,9 +6,13 @@ use tidegate_core::{Timestamp, Watermark};
 use tidegate_store::Snapshot;
 
 use super::ReadView;
+use crate::IndexSet;
 use crate::collection::CollectionIndexes;
 use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
+
+/// A read that does not wait for these indexes still uses them if they cover its watermark.
+const OPTIONAL_INDEXES: IndexSet = IndexSet::ATTRIBUTES;
 
 /// What a read needs. Its watermark is the lowest among the indexes that it uses.
 #[derive(Clone, Copy, Debug)]
@@ -18,12 +22,12 @@ pub enum ReadTarget<'a> {
     /// The rows of the named collection, for a get, count, scan or exact search. It needs no index,
     /// so it never waits for one.
     Rows(&'a str),
-    /// An approximate search.
+    /// A search that needs indexes.
     Search {
         /// The collection's name.
         collection: &'a str,
-        /// Whether the search also needs the attribute index.
-        has_filter: bool,
+        /// The indexes that must cover the watermark, if the collection has them.
+        indexes: IndexSet,
     },
 }
 
@@ -53,15 +57,15 @@ impl<'a> ReadTarget<'a> {
         self.get_requirements().0
     }
 
-    /// Returns the collection's name, and whether its vector and attribute indexes are needed.
-    fn get_requirements(self) -> (&'a str, bool, bool) {
+    /// Returns the collection's name, and the indexes that are needed.
+    fn get_requirements(self) -> (&'a str, IndexSet) {
         match self {
-            Self::Catalog => ("", false, false),
-            Self::Rows(name) => (name, false, false),
+            Self::Catalog => ("", IndexSet::empty()),
+            Self::Rows(name) => (name, IndexSet::empty()),
             Self::Search {
                 collection,
-                has_filter,
-            } => (collection, true, has_filter),
+                indexes,
+            } => (collection, indexes),
         }
     }
 }
@@ -72,11 +76,11 @@ impl ReadView {
         target: ReadTarget<'_>,
         minimum: Timestamp,
     ) -> Result<Self, Lag> {
-        let (name, is_search, has_filter) = target.get_requirements();
+        let (name, required) = target.get_requirements();
         let pipeline = engine.pipeline.load();
-        let (snapshot, indexes) = match pin_indexes(&pipeline, name, is_search, has_filter) {
+        let (snapshot, indexes) = match pin_indexes(&pipeline, name, required) {
             Ok(pinned) => pinned,
-            Err(watermark) if is_search => {
+            Err(watermark) if !required.is_empty() => {
                 return Err(Lag {
                     watermark: Watermark(watermark),
                 });
@@ -84,7 +88,7 @@ impl ReadView {
             Err(_) => (engine.store.pin_latest(), None),
         };
         let watermark = snapshot.get_timestamp();
-        if watermark < minimum {
+        if watermark < minimum || !snapshot.is_complete() {
             return Err(Lag {
                 watermark: Watermark(watermark),
             });
@@ -97,7 +101,7 @@ impl ReadView {
         target: ReadTarget<'_>,
         timestamp: Timestamp,
     ) -> Result<Self, ViewRefusal> {
-        let (name, is_search, has_filter) = target.get_requirements();
+        let (name, required) = target.get_requirements();
         let check_watermark = |watermark: Timestamp| {
             let refusal = ViewRefusal::Behind {
                 watermark: Watermark(watermark),
@@ -116,9 +120,8 @@ impl ReadView {
             let collections = pipeline.feed.collections.load();
             collections.get(&table.get_collection().id).cloned()
         });
-        if let Some(indexes) = indexes.as_ref().filter(|_| is_search) {
-            let attributes = has_filter.then_some(&indexes.attributes.backlog);
-            for backlog in attributes.into_iter().chain([&indexes.vectors.backlog]) {
+        if let Some(indexes) = &indexes {
+            for backlog in indexes.select_indexes(required).map(|index| &index.backlog) {
                 check_watermark(backlog.get_watermark(available))?;
                 if timestamp < backlog.get_floor() {
                     return Err(ViewRefusal::Expired);
@@ -130,8 +133,8 @@ impl ReadView {
 
     /// Returns whether the view was opened for `target`.
     pub fn has_target(&self, target: ReadTarget<'_>) -> bool {
-        let (name, is_search, has_filter) = target.get_requirements();
-        self.required_indexes == (is_search, has_filter) && *self.collection_name == *name
+        let (name, required) = target.get_requirements();
+        self.required_indexes == required && *self.collection_name == *name
     }
 
     /// The indexes that `target` needs must cover `snapshot`.
@@ -141,17 +144,19 @@ impl ReadView {
         snapshot: Snapshot,
         indexes: Option<Arc<CollectionIndexes>>,
     ) -> Self {
-        let (name, is_search, has_filter) = target.get_requirements();
+        let (name, required) = target.get_requirements();
         let watermark = snapshot.get_timestamp();
-        let covers_attributes = |indexes: &Arc<CollectionIndexes>| {
-            indexes.attributes.backlog.get_watermark(watermark) == watermark
-        };
+        let mut usable_indexes = IndexSet::empty();
+        for (member, index) in indexes.iter().flat_map(|indexes| indexes.list_indexes()) {
+            let is_usable = required.contains(member)
+                || OPTIONAL_INDEXES.contains(member)
+                    && index.backlog.get_watermark(watermark) == watermark;
+            usable_indexes.set(member, is_usable);
+        }
         Self {
             collection_name: name.into(),
-            required_indexes: (is_search, has_filter),
-            has_vector_index: is_search
-                && indexes.as_ref().is_some_and(|indexes| indexes.has_vectors),
-            has_attribute_index: has_filter || indexes.as_ref().is_some_and(covers_attributes),
+            required_indexes: required,
+            usable_indexes,
             indexes,
             snapshot,
             exact_scan_bytes: engine.context.options.exact_scan_bytes,
@@ -164,8 +169,7 @@ impl ReadView {
 fn pin_indexes(
     pipeline: &Pipeline,
     name: &str,
-    needs_vectors: bool,
-    needs_attributes: bool,
+    required: IndexSet,
 ) -> Result<(Snapshot, Option<Arc<CollectionIndexes>>), Timestamp> {
     /// A pin can lose a race with the floor, which only rises past timestamps that are outdated.
     const ATTEMPT_COUNT: usize = 3;
@@ -186,10 +190,10 @@ fn pin_indexes(
         let Some(indexes) = feed.collections.load().get(&id).cloned() else {
             continue;
         };
-        watermark = match (needs_vectors, needs_attributes) {
-            (_, true) => indexes.get_watermark(available),
-            (true, false) => indexes.vectors.backlog.get_watermark(available),
-            (false, false) => received,
+        watermark = if required.is_empty() {
+            received
+        } else {
+            indexes.get_common_watermark(required, available)
         };
         if watermark < id.0 {
             break;
@@ -198,8 +202,11 @@ fn pin_indexes(
             return Ok((latest, Some(indexes)));
         }
         if let Some(snapshot) = pipeline.subscription.pin(watermark) {
-            // The collection may have got `name` after `watermark`, from a restore.
-            if (snapshot.find_table(name)).is_none_or(|table| table.get_collection().id != id) {
+            // The collection may have got `name` after `watermark`, from a restore or as an alias.
+            if snapshot
+                .find_table(name)
+                .is_none_or(|table| table.get_collection().id != id)
+            {
                 break;
             }
             return Ok((snapshot, Some(indexes)));

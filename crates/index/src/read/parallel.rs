@@ -1,26 +1,17 @@
 //! Visits a long range on all cores, in time slices between which the read can be preempted.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tidegate_core::preemption::{Cancelled, yield_thread};
-use tidegate_core::priority::ThreadPriority;
+use tidegate_scheduler::{WorkClass, yield_cpu};
+use tidegate_store::disk::{fail_read, run_disk_read};
 
 /// The rows that are visited between two readings of the clock.
 pub(super) const CHUNK_LENGTH: usize = 256;
 const TIME_SLICE: Duration = Duration::from_millis(1);
-
-static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    ThreadPoolBuilder::new()
-        .thread_name(|_| "read-scan".to_owned())
-        .start_handler(|_| ThreadPriority::Bulk.apply_to_current_thread())
-        .build()
-        .expect("the process can start threads")
-});
 
 /// Passes each chunk of `0..length` to `visit`, on the calling thread.
 pub(super) fn visit_chunks(
@@ -44,7 +35,8 @@ pub(super) fn visit_chunks_in_parallel<S: Send>(
 ) -> Result<Vec<S>, Cancelled> {
     /// Each thread claims this many chunks at once, so that it reads memory sequentially.
     const CLAIMED_LENGTH: usize = 16 * CHUNK_LENGTH;
-    let states = std::iter::repeat_with(create_state).take(rayon::current_num_threads());
+    let thread_pool = WorkClass::Bulk.get_thread_pool();
+    let states = std::iter::repeat_with(create_state).take(thread_pool.current_num_threads());
     let mut workers = Vec::from_iter(states.map(|state| (state, 0..0)));
     let next_start = AtomicUsize::new(0);
     while next_start.load(Ordering::Relaxed) < length
@@ -52,6 +44,7 @@ pub(super) fn visit_chunks_in_parallel<S: Send>(
     {
         yield_thread()?;
         let run_slice = |(mut state, mut claimed): (S, Range<usize>)| {
+            yield_cpu();
             let started_at = Instant::now();
             loop {
                 if claimed.is_empty() {
@@ -66,7 +59,17 @@ pub(super) fn visit_chunks_in_parallel<S: Send>(
                 }
             }
         };
-        workers = THREAD_POOL.install(|| workers.into_par_iter().map(run_slice).collect());
+        let run_slice = |worker| run_disk_read(|| run_slice(worker)).map(|(worker, _)| worker);
+        // More threads than the class has cores would run in bursts.
+        let thread_count = WorkClass::Bulk
+            .get_rate()
+            .map_or(usize::MAX, |cores| cores.ceil() as usize);
+        workers.sort_by_key(|(_, claimed)| claimed.is_empty());
+        let paused_workers = workers.split_off(thread_count.min(workers.len()));
+        let result: Result<_, _> =
+            thread_pool.install(|| workers.into_par_iter().map(run_slice).collect());
+        workers = result.map_err(fail_read).map_err(|()| Cancelled)?;
+        workers.extend(paused_workers);
     }
     Ok(workers.into_iter().map(|(state, _)| state).collect())
 }

@@ -11,7 +11,7 @@ use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::{quote, validate_range};
 use tidegate_core::{Error, Result, RowKey};
 use tidegate_filter::Filter;
-use tidegate_store::{Row, TableView};
+use tidegate_store::{Row, Slot, TableView};
 
 use super::ReadView;
 use super::parallel::CHUNK_LENGTH;
@@ -72,7 +72,6 @@ impl ReadView {
         let filter = filter.filter(|filter| !filter.is_empty());
         let candidates =
             filter.and_then(|filter| self.read_attributes()?.select(filter).to_slot_set());
-        let is_match = |row: &Row<'_>| filter.is_none_or(|filter| filter.matches(row.attributes));
 
         // Walking the keys passes rows / matches rows for each match. Sorting visits every match.
         let is_sorting_cheaper = |match_count: usize| {
@@ -82,38 +81,41 @@ impl ReadView {
             .as_ref()
             .filter(|slots| is_sorting_cheaper(slots.count_slots()))
         {
-            let mut rows: Vec<_> = read_keyed_rows(
+            let later_rows = table
+                .read_rows(stop_if_cancelled(
+                    slots.iter().collect::<Vec<_>>().into_iter(),
+                ))
+                .filter(|(_, row)| RowKey::from_id(row.id).0 >= cursor.0);
+            let mut rows = Vec::from_iter(read_keyed_rows(
                 table,
-                stop_if_cancelled(slots.iter().collect::<Vec<_>>().into_iter()),
-            )
-            .filter(|(key, row)| *key >= cursor.0 && is_match(row))
-            .collect();
+                later_rows.map(|(slot, _)| slot),
+                filter,
+            ));
             rows.sort_unstable_by_key(|(key, _)| *key);
             return Ok(fill_page(rows.into_iter(), limit));
         }
         let slots = stop_if_cancelled(table.scan_by_key(RowKey(cursor.0)).map(|(_, slot)| slot));
         let slots =
             slots.filter(move |&slot| candidates.as_ref().is_none_or(|slots| slots.contains(slot)));
-        Ok(fill_page(
-            read_keyed_rows(table, slots).filter(|(_, row)| is_match(row)),
-            limit,
-        ))
+        Ok(fill_page(read_keyed_rows(table, slots, filter), limit))
     }
 }
 
 /// Ends `slots` early if the executor cancels the read, which also discards the page.
-fn stop_if_cancelled(slots: impl Iterator<Item = u32>) -> impl Iterator<Item = u32> {
-    (slots.zip(1_usize..))
+fn stop_if_cancelled(slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = Slot> {
+    slots
+        .zip(1_usize..)
         .take_while(|(_, count)| !count.is_multiple_of(CHUNK_LENGTH) || yield_thread().is_ok())
         .map(|(slot, _)| slot)
 }
 
 fn read_keyed_rows<'a>(
     table: TableView<'a>,
-    slots: impl Iterator<Item = u32> + 'a,
+    slots: impl Iterator<Item = Slot>,
+    filter: Option<&Filter>,
 ) -> impl Iterator<Item = (u64, Row<'a>)> {
     table
-        .read_rows(slots)
+        .read_matching_rows(slots, filter)
         .map(|(_, row)| (RowKey::from_id(row.id).0, row))
 }
 
@@ -130,7 +132,8 @@ fn fill_page<'a>(rows: impl Iterator<Item = (u64, Row<'a>)>, limit: usize) -> Sc
             page.next_cursor = Some(ScanCursor(key));
             break;
         }
-        page_bytes += row.id.len() + row.attributes.len() + row.vector.get_size_bytes();
+        page_bytes +=
+            row.id.len() + row.attributes.get_size_bytes() + row.vector.get_float32_size_bytes();
         last_key = Some(key);
         page.rows.push(row);
     }

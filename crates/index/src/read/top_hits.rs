@@ -1,49 +1,34 @@
-//! Scores candidates in float32 and keeps the best `k` that are visible and pass the filter.
+//! Scores candidates in float32 and passes those that are visible and match the filter to a [`Collector`].
 
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
+use std::array::from_fn;
+use std::borrow::Cow;
+use std::ops::Range;
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
 use smallvec::SmallVec;
-use tidegate_core::limits::MAX_OWN_ROWS;
+use tidegate_core::RowKey;
 use tidegate_core::preemption::yield_thread;
-use tidegate_core::{Metric, RowKey};
 use tidegate_filter::Filter;
 use tidegate_kernels::ExactQuery;
-use tidegate_store::TableView;
+use tidegate_store::disk::has_read_ended;
+use tidegate_store::{
+    SPECULATIVE_BATCH_LENGTH, Slot, StoredAttributes, TableView, has_external_vectors,
+};
 
-use crate::calibration::MIN_SAMPLED_K;
-use crate::vector_index::{Reranker, prefetch_ahead};
+use crate::calibration::model::Objective;
+use crate::calibration::synthetic::RowMask;
+use crate::collector::{Collector, Rank, Ranked};
+use crate::search_cost::record_rows;
+use crate::vector_index::Reranker;
 
 /// With a filter, this many rows are scored before the attributes of the nearest ones are read.
 const FILTER_BATCH_LENGTH: usize = 64;
 
-/// A row and its distance from the query. The nearer row is the lesser.
+/// A row and its distance from the query.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Neighbor {
     pub distance: f64,
-    pub slot: u32,
+    pub slot: Slot,
 }
-
-impl Eq for Neighbor {}
-
-impl Ord for Neighbor {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.distance
-            .total_cmp(&other.distance)
-            .then(self.slot.cmp(&other.slot))
-    }
-}
-
-impl PartialOrd for Neighbor {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-/// Three measures that are higher for a harder search: the distance of its last hit, the negated
-/// [contrast](Reranker::record_contrast), and the distance of its best hit.
-pub(crate) type Difficulty = [f64; 3];
 
 /// What a search asks for.
 #[derive(Clone, Copy)]
@@ -53,51 +38,65 @@ pub(crate) struct Criteria<'a> {
     pub query: &'a ExactQuery,
     pub k: usize,
     pub filter: Option<&'a Filter>,
-    pub excluded_slot: Option<u32>,
+    pub excluded_slot: Option<Slot>,
 }
 
-/// The best hits so far. Of rows at equal distance, the first submitted is kept.
+/// The best hits so far. A row at the distance of the `k`-th hit is not kept, unless it is an own row.
 pub(crate) struct TopHits<'a> {
     pub criteria: Criteria<'a>,
     /// Whether the caller may return fewer hits than `criteria` asks for.
     pub is_small_k: bool,
-    /// See [`Reranker::get_held_out_slot`].
-    pub held_out_slot: Option<u32>,
-    /// The worst hit is on top.
-    hits: BinaryHeap<Neighbor>,
-    /// Every slot that has been a hit, and the excluded slot.
-    seen_slots: FxHashSet<u32>,
-    distance_bound: f64,
+    /// See [`Reranker::get_rounded_query`].
+    pub rounded_query: Option<ExactQuery>,
+    /// The filter of a synthetic query.
+    pub mask: Option<&'a RowMask>,
+    /// Whether a search of an index has given up, so that only an exact scan completes the hits.
+    pub is_scan_required: bool,
+    collector: Collector<Slot, Slot>,
     max_rank: f32,
     announced_rank: f32,
-    contrast: f64,
+    external_bound: Option<f64>,
 }
 
 impl<'a> TopHits<'a> {
     pub fn new(criteria: Criteria<'a>) -> Self {
-        let mut seen_slots = FxHashSet::with_capacity_and_hasher(5 * criteria.k, FxBuildHasher);
-        seen_slots.extend(criteria.excluded_slot);
+        let mut collector = Collector::new(criteria.k);
+        collector.reserve_capacity();
         Self {
             criteria,
             is_small_k: false,
-            held_out_slot: None,
-            hits: BinaryHeap::with_capacity(criteria.k),
-            seen_slots,
-            distance_bound: f64::INFINITY,
+            rounded_query: None,
+            mask: None,
+            is_scan_required: false,
+            collector,
             max_rank: f32::INFINITY,
             announced_rank: 0.0,
-            contrast: 0.0,
+            external_bound: None,
         }
     }
 
     /// Declares that `k` rows outside this table are nearer than `distance`.
     pub fn set_distance_bound(&mut self, distance: f64) {
-        self.distance_bound = distance;
+        self.external_bound = Some(distance);
+        self.collector.set_distance_bound(distance);
     }
 
-    /// Returns whether `k` rows are known, here or elsewhere.
-    pub fn is_full(&self) -> bool {
-        self.distance_bound < f64::INFINITY
+    /// Returns the argument of [`Self::set_distance_bound`].
+    pub fn get_external_bound(&self) -> Option<f64> {
+        self.external_bound
+    }
+
+    pub fn get_objective(&self) -> Objective {
+        match self.external_bound {
+            Some(_) => Objective::Bounded,
+            None if self.is_small_k => Objective::First,
+            None => Objective::All,
+        }
+    }
+
+    /// Returns whether `k` rows are known, here or elsewhere, and no exact scan is required.
+    pub fn is_complete(&self) -> bool {
+        !self.is_scan_required && self.collector.get_distance_bound() < f64::INFINITY
     }
 
     /// Runs `search`, which ends if it expects its last hit beyond `max_rank`. Returns the rank that
@@ -109,156 +108,198 @@ impl<'a> TopHits<'a> {
         self.announced_rank
     }
 
-    /// Returns whether the search within [`Self::limit_rank`] has ended early.
-    pub fn is_rank_exceeded(&self) -> bool {
-        self.announced_rank > self.max_rank
-    }
-
-    pub fn compute_difficulty(&self) -> Difficulty {
-        self.create_difficulty(self.distance_bound)
-    }
-
-    /// Returns the difficulty of the same search for 10 hits.
-    pub fn compute_top_10_difficulty(&self) -> Difficulty {
-        self.create_difficulty(self.find_tenth_distance())
-    }
-
-    /// Returns the distance of the tenth hit from the nearest better one, over that from the query.
-    /// This contrast is low if the hits lie in a cluster that the query is not part of.
-    pub fn compute_hit_contrast(&self) -> Option<f64> {
+    /// Scores the visible rows in `slots`.
+    pub fn submit_range(&mut self, slots: Range<Slot>) {
         let Criteria { table, query, .. } = self.criteria;
-        let mut hits =
-            Some(self.hits.as_slice().to_vec()).filter(|hits| hits.len() >= MIN_SAMPLED_K)?;
-        let (better_hits, tenth_hit, _) = hits.select_nth_unstable(MIN_SAMPLED_K - 1);
-        let (metric, offset) = match table.get_collection().settings.metric {
-            Metric::L2 => (Metric::L2, 0.0),
-            Metric::Cosine | Metric::Dot => (Metric::Cosine, 1.0),
-        };
-        let origin = ExactQuery::new(metric, table.get_vector(tenth_hit.slot)?);
-        let compute_distance = |vector| offset + origin.compute_precise_distance(vector);
-        let vectors = better_hits
-            .iter()
-            .filter_map(|hit| table.get_vector(hit.slot));
-        let hit_distance = vectors.map(compute_distance).reduce(f64::min)?;
-        // Identical vectors give 0 / 0, which `max` turns into zero.
-        let contrast = (hit_distance / compute_distance(query.get_vector())).max(0.0);
-        Some(if contrast.is_finite() { contrast } else { 0.0 })
+        record_rows(slots.end.to_index() - slots.start.to_index());
+        self.submit_scores(table.score_range(query, slots));
     }
 
-    fn create_difficulty(&self, distance: f64) -> Difficulty {
-        let Criteria {
-            table, query, k, ..
-        } = self.criteria;
-        // With fewer than `k` hits here, the best one may be on another shard.
-        let best_hit = self.hits.iter().min().filter(|_| self.hits.len() == k);
-        let best_distance = best_hit.map_or(f64::NEG_INFINITY, |hit| hit.distance);
-        let mut norm = 1.0;
-        if table.get_collection().settings.metric == Metric::Dot {
-            let squares = query
-                .get_vector()
-                .iter()
-                .map(|&value| f64::from(value).powi(2));
-            norm = squares.sum::<f64>().sqrt().max(f64::MIN_POSITIVE);
-        }
-        [distance / norm, -self.contrast, best_distance / norm]
-    }
-
-    /// Scores one row, if it is visible.
     #[inline]
-    pub fn submit(&mut self, slot: u32) {
+    fn submit_scores(&mut self, scores: impl Iterator<Item = (Slot, f64)>) {
         let Criteria { table, filter, .. } = self.criteria;
-        match self.compute_precise_distance(slot) {
-            Some(distance) if distance >= self.distance_bound => {}
-            Some(distance) if filter.is_none_or(|filter| is_match(table, slot, filter)) => {
-                self.insert(Neighbor { distance, slot });
-            }
-            _ => {}
-        }
-    }
-
-    #[inline]
-    fn compute_precise_distance(&self, slot: u32) -> Option<f64> {
-        let Criteria { table, query, .. } = self.criteria;
-        Some(query.compute_precise_distance(table.get_vector(slot)?))
-    }
-
-    /// Scores the visible rows that have `keys`.
-    pub fn submit_rows(&mut self, keys: &[RowKey]) {
-        let table = self.criteria.table;
-        table.prefetch_rows(keys);
-        let mut slots = SmallVec::<[u32; MAX_OWN_ROWS]>::new();
-        for &key in keys {
-            table.visit_by_key(key, |slot| slots.push(slot));
-        }
-        self.rerank(&slots);
-    }
-
-    /// Adds the hits of another search with the same criteria.
-    pub fn merge(&mut self, other: Self) {
-        for neighbor in other.hits {
-            if neighbor.distance < self.distance_bound {
-                self.insert(neighbor);
-            }
-        }
-    }
-
-    fn insert(&mut self, neighbor: Neighbor) {
-        if !self.seen_slots.insert(neighbor.slot) {
-            return;
-        }
-        let k = self.criteria.k;
-        if self.hits.len() < k {
-            self.hits.push(neighbor);
-        } else if let Some(mut worst) = self.hits.peek_mut() {
-            *worst = neighbor;
-        }
-        if let Some(worst) = self.hits.peek().filter(|_| self.hits.len() == k) {
-            self.distance_bound = worst.distance;
-        }
-    }
-
-    /// Returns the hits, nearest first.
-    pub fn into_neighbors(self) -> Vec<Neighbor> {
-        let mut neighbors = self.hits.into_vec();
-        neighbors.sort_unstable();
-        neighbors
-    }
-}
-
-impl Reranker for TopHits<'_> {
-    fn rerank(&mut self, slots: &[u32]) {
-        let table = self.criteria.table;
-        let dimension = self.criteria.query.get_vector().len();
-        let mut slots = prefetch_ahead(&table, dimension, slots).peekable();
-        let Some(filter) = self.criteria.filter else {
-            return slots.for_each(|slot| self.submit(slot));
+        let neighbors = scores.map(|(slot, distance)| Neighbor { distance, slot });
+        let Some(filter) = filter else {
+            return neighbors.for_each(|neighbor| {
+                if neighbor.distance < self.collector.get_distance_bound() {
+                    self.insert(neighbor);
+                }
+            });
         };
+        let mut neighbors = neighbors.peekable();
         let mut nearer_rows = SmallVec::<[Neighbor; FILTER_BATCH_LENGTH]>::new();
         // A long filter takes microseconds a row. The hits of a cancelled read are discarded.
-        while slots.peek().is_some() && yield_thread().is_ok() {
-            for slot in slots.by_ref().take(FILTER_BATCH_LENGTH) {
-                match self.compute_precise_distance(slot) {
-                    Some(distance) if distance >= self.distance_bound => {}
-                    Some(distance) => {
-                        table.prefetch_row(slot);
-                        nearer_rows.push(Neighbor { distance, slot });
-                    }
-                    None => {}
+        while neighbors.peek().is_some() && yield_thread().is_ok() {
+            nearer_rows.clear();
+            for neighbor in neighbors.by_ref().take(FILTER_BATCH_LENGTH) {
+                if neighbor.distance < self.collector.get_distance_bound() {
+                    table.prefetch_row(neighbor.slot);
+                    nearer_rows.push(neighbor);
                 }
             }
             // Nearest first, so that no attributes are parsed for a row that this batch displaces.
             nearer_rows.sort_by(|left, right| left.distance.total_cmp(&right.distance));
-            for neighbor in nearer_rows.drain(..) {
-                if neighbor.distance >= self.distance_bound {
-                    break;
-                }
-                if self.seen_slots.contains(&neighbor.slot) {
-                    continue;
-                }
-                if is_match(table, neighbor.slot, filter) {
+            self.insert_matches(&nearer_rows, filter);
+        }
+    }
+
+    /// Scores the inline vectors of `slots` for a search without a filter. It reads the timestamps of only
+    /// the nearest rows, `k` at a time, until the bound excludes the others.
+    fn submit_nearest(&mut self, slots: &[Slot]) {
+        let Criteria {
+            table, query, k, ..
+        } = self.criteria;
+        let distances = &mut [0.0; SPECULATIVE_BATCH_LENGTH][..slots.len()];
+        table.score_speculatively(query, slots, distances);
+        let mut indexes: [u8; SPECULATIVE_BATCH_LENGTH] = from_fn(|index| index as u8);
+        let mut indexes = &mut indexes[..slots.len()];
+        while !indexes.is_empty() {
+            let (bound, mut length) = (self.collector.get_distance_bound(), 0);
+            for position in 0..indexes.len() {
+                indexes[length] = indexes[position];
+                length += usize::from(distances[usize::from(indexes[position])] < bound);
+            }
+            if length > k {
+                // Of equally distant rows, the first is kept.
+                indexes[..length].select_nth_unstable_by_key(k, |&index| {
+                    (Rank::new(distances[usize::from(index)]), index)
+                });
+            }
+            let nearest;
+            (nearest, indexes) = indexes[..length].split_at_mut(length.min(k));
+            let neighbors = nearest.iter().map(|&index| Neighbor {
+                distance: distances[usize::from(index)],
+                slot: slots[usize::from(index)],
+            });
+            for neighbor in neighbors.clone() {
+                table.prefetch_version(neighbor.slot);
+            }
+            for neighbor in neighbors {
+                if neighbor.distance < self.collector.get_distance_bound()
+                    && table.get_lifetime(neighbor.slot).is_some()
+                {
                     self.insert(neighbor);
                 }
             }
+        }
+    }
+
+    /// Inserts those of the ascending `neighbors` that pass `filter`.
+    fn insert_matches(&mut self, neighbors: &[Neighbor], filter: &Filter) {
+        let (table, mut are_records_requested) = (self.criteria.table, false);
+        let get_attributes = |neighbor: &Neighbor| Some(table.get_row(neighbor.slot)?.attributes);
+        for (index, neighbor) in neighbors.iter().enumerate() {
+            if neighbor.distance >= self.collector.get_distance_bound() {
+                break;
+            }
+            let is_new = !self
+                .collector
+                .has_accepted(&neighbor.slot, Rank::new(neighbor.distance));
+            let Some(attributes) = is_new.then(|| get_attributes(neighbor)).flatten() else {
+                continue;
+            };
+            let is_match = if attributes.is_read_by(filter) {
+                if !std::mem::replace(&mut are_records_requested, true) {
+                    let remaining = neighbors[index..].iter().filter_map(get_attributes);
+                    remaining.for_each(StoredAttributes::prefetch);
+                }
+                filter.matches(&attributes.read())
+            } else {
+                filter.matches(attributes.get_elided())
+            };
+            if is_match {
+                self.insert(*neighbor);
+            }
+        }
+    }
+
+    /// Scores the visible rows that have `keys`, and ranks them before other rows with the same score.
+    /// After a search, the distance bound spares reading the ids and attributes of most.
+    pub fn submit_own_rows(&mut self, keys: &[RowKey]) {
+        if keys.is_empty() || has_read_ended() {
+            return;
+        }
+        let Criteria {
+            table,
+            query,
+            filter,
+            excluded_slot,
+            ..
+        } = self.criteria;
+        let (slots, settings) = (
+            table.list_key_candidates(keys),
+            table.get_collection().settings,
+        );
+        let scale = settings.metric.into();
+        record_rows(slots.len());
+        let mut submit_row = |(slot, distance)| {
+            let rank = Rank::for_own_row(scale, distance);
+            if rank.get_distance() <= self.collector.get_distance_bound()
+                && excluded_slot != Some(slot)
+                && table
+                    .get_row(slot)
+                    .is_some_and(|row| keys.contains(&RowKey::from_id(row.id)))
+                && filter
+                    .is_none_or(|filter| yield_thread().is_ok() && is_match(table, slot, filter))
+            {
+                self.collector.insert(rank, slot, slot);
+            }
+        };
+        if has_external_vectors(settings.dimension) {
+            return table.score_batch(query, &slots).for_each(submit_row);
+        }
+        for slots in slots.chunks(SPECULATIVE_BATCH_LENGTH) {
+            let distances = &mut [0.0; SPECULATIVE_BATCH_LENGTH][..slots.len()];
+            table.score_speculatively(query, slots, distances);
+            let scores = slots.iter().copied().zip(distances.iter().copied());
+            scores.for_each(&mut submit_row);
+        }
+    }
+
+    /// Adds the hits of another search with the same criteria.
+    pub fn merge(&mut self, other: Self) {
+        self.collector.merge(other.collector);
+    }
+
+    fn insert(&mut self, Neighbor { distance, slot }: Neighbor) {
+        if self.criteria.excluded_slot == Some(slot)
+            || self.mask.is_some_and(|mask| !mask.contains(slot))
+        {
+            return;
+        }
+        self.collector.insert(Rank::new(distance), slot, slot);
+    }
+
+    /// Returns the hits, best first. The item of each is its slot.
+    pub fn into_hits(self) -> Vec<Ranked<Slot, Slot>> {
+        self.collector.into_sorted_vec()
+    }
+
+    /// Returns the hits, nearest first.
+    pub fn into_neighbors(self) -> Vec<Neighbor> {
+        let hits = self.into_hits().into_iter();
+        hits.map(|hit| Neighbor {
+            distance: hit.rank.get_distance(),
+            slot: hit.item,
+        })
+        .collect()
+    }
+}
+
+impl Reranker for TopHits<'_> {
+    fn rerank(&mut self, slots: &[Slot]) {
+        if has_read_ended() {
+            return;
+        }
+        let Criteria { table, query, .. } = self.criteria;
+        record_rows(slots.len());
+        if self.criteria.filter.is_some()
+            || has_external_vectors(table.get_collection().settings.dimension)
+        {
+            return self.submit_scores(table.score_batch(query, slots));
+        }
+        for slots in slots.chunks(SPECULATIVE_BATCH_LENGTH) {
+            self.submit_nearest(slots);
         }
     }
 
@@ -267,48 +308,48 @@ impl Reranker for TopHits<'_> {
         rank <= self.max_rank
     }
 
-    fn is_hit(&self, slot: u32) -> bool {
-        self.seen_slots.contains(&slot) && self.hits.iter().any(|hit| hit.slot == slot)
+    fn is_cold(&self) -> bool {
+        self.criteria.table.is_cold()
     }
 
-    fn get_last_hit_vector(&self) -> Option<&[f32]> {
-        self.criteria.table.get_vector(self.hits.peek()?.slot)
+    fn get_rounded_query(&self) -> Option<&[f32]> {
+        self.rounded_query.as_ref().map(ExactQuery::get_vector)
     }
 
-    fn find_tenth_distance(&self) -> f64 {
-        if self.hits.len() <= MIN_SAMPLED_K {
-            return self.distance_bound;
-        }
-        let mut hits = self.hits.as_slice().to_vec();
-        hits.select_nth_unstable(MIN_SAMPLED_K - 1).1.distance
+    fn is_hit(&self, slot: Slot) -> bool {
+        self.collector.contains_key(&slot)
     }
 
-    fn get_held_out_slot(&self) -> Option<u32> {
-        self.held_out_slot
+    fn get_last_hit_vector(&self) -> Option<Cow<'_, [f32]>> {
+        self.criteria
+            .table
+            .read_vector(self.collector.get_worst()?.item)
     }
 
-    fn record_contrast(&mut self, contrast: f64) {
-        self.contrast = contrast;
+    fn list_distances(&self, distances: &mut Vec<f64>) {
+        let hits = self.collector.as_slice();
+        distances.extend(hits.iter().map(|hit| hit.rank.get_distance()));
     }
 
     fn get_precise_distance_bound(&self) -> f64 {
-        self.distance_bound
+        self.collector.get_distance_bound()
     }
 
     fn get_distance_bound(&self) -> f32 {
-        self.distance_bound as f32
+        self.collector.get_distance_bound() as f32
     }
 
     #[inline]
-    fn compute_distance(&self, slot: u32) -> Option<f32> {
-        Some(self.compute_precise_distance(slot)? as f32)
+    fn compute_distance(&self, slot: Slot) -> Option<f32> {
+        let Criteria { table, query, .. } = self.criteria;
+        Some(table.score_slot(query, slot)? as f32)
     }
 }
 
 /// Returns whether `slot` holds a readable row that passes `filter`.
 #[inline]
-pub(crate) fn is_match(table: TableView<'_>, slot: u32, filter: &Filter) -> bool {
+pub(crate) fn is_match(table: TableView<'_>, slot: Slot, filter: &Filter) -> bool {
     table
         .get_row(slot)
-        .is_some_and(|row| filter.matches(row.attributes))
+        .is_some_and(|row| row.attributes.matches(filter))
 }

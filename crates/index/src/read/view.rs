@@ -1,5 +1,6 @@
 //! A consistent view of the rows and indexes at one watermark.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidegate_core::limits::MAX_K;
@@ -7,26 +8,41 @@ use tidegate_core::validation::{
     quote, validate_range, validate_vector, validate_vector_for_collection,
 };
 use tidegate_core::{
-    CollectionId, CollectionSettings, Error, ErrorCode, IndexKind, Metric, Result, RowKey,
-    Timestamp, Watermark,
+    CollectionId, CollectionSettings, Error, ErrorCode, IndexKind, Result, RowKey, Timestamp,
+    Watermark,
 };
-use tidegate_filter::Filter;
+use tidegate_filter::{Filter, Scope};
 use tidegate_kernels::ExactQuery;
-use tidegate_store::{Row, Snapshot, TableView};
+use tidegate_store::disk::count_as_own_rows;
+use tidegate_store::{Row, Slot, Snapshot, StoredAttributes, TableView};
 
+use super::TextQuery;
+use super::fusion::resolve_shard_hits;
+use super::groups::rank_groups;
 use super::search::Planner;
-use super::top_hits::{Criteria, Neighbor, TopHits};
+use super::top_hits::{Criteria, TopHits};
+use crate::IndexSet;
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
-use crate::calibration::{MIN_SAMPLED_K, SearchClass, TableSize};
+use crate::calibration::{MIN_SAMPLED_K, TableSize};
 use crate::collection::CollectionIndexes;
+use crate::collector::{Rank, Ranked, ScoreScale};
+use crate::grouping::Grouping;
 
 /// A read that touches more vector bytes than this takes over about 200 µs.
-const MAX_CHEAP_READ_BYTES: usize = 3 << 20;
+const MAX_INTERACTIVE_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
-const MAX_CHEAP_SEARCH_SIZE: f32 = 32_768.0;
-const MAX_CHEAP_FILTER_OPERANDS: usize = 32;
+const MAX_INTERACTIVE_SEARCH_SIZE: f32 = 32_768.0;
+/// A search of a cold table has a thread to itself, so it delays no socket. The bulk threads are
+/// too few to wait for the disk, and the ordinary searches of a large table must not need them.
+const MAX_COLD_SEARCH_SIZE: f32 = 8.0 * MAX_INTERACTIVE_SEARCH_SIZE;
+const MAX_INTERACTIVE_FILTER_OPERANDS: usize = 32;
+/// Tokenizing this many rows of typical text is as cheap.
+const MAX_INTERACTIVE_TOKENIZED_ROWS: usize = 400;
 /// With columns, a filter that matches this share of rows at most triples the cost of a typical search.
-const MIN_CHEAP_MATCH_FRACTION: f32 = 0.08;
+const MIN_INTERACTIVE_MATCH_FRACTION: f32 = 0.08;
+
+/// Visible rows, best first.
+pub(super) type Ranking = Vec<Ranked<Slot, Slot>>;
 
 /// A collection's name and settings.
 #[derive(Clone, Copy, Debug)]
@@ -39,21 +55,27 @@ pub struct CollectionInfo<'a> {
     pub settings: CollectionSettings,
     /// The kind of vector index that is configured.
     pub index_kind: IndexKind,
+    /// The attributes that the text index covers.
+    pub text_attributes: &'a [String],
+    /// The other names.
+    pub aliases: &'a [String],
     /// The number of rows, as of the newest write.
     pub row_count: usize,
 }
 
-/// A similarity search.
+/// A search by similarity, by text, or by both.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SearchQuery<'a> {
     /// The query vector. If it is empty, that of the row `id` is used.
     pub vector: &'a [f32],
     /// A row to leave out.
     pub id: Option<&'a str>,
-    /// The number of hits.
+    /// The number of hits, or with `grouping` of groups.
     pub k: usize,
     /// The condition that hits must satisfy.
     pub filter: Option<&'a Filter>,
+    /// The rows that `id` may name and that text statistics count. `filter` passes no others.
+    pub scope: Option<&'a Scope>,
     /// Requires the true nearest rows.
     pub is_exact: bool,
     /// Leaves out hits that score worse: below it, or above it under `l2`.
@@ -62,12 +84,19 @@ pub struct SearchQuery<'a> {
     /// does not look for worse rows to complete its own `k`.
     pub has_score_bound: bool,
     /// Whether another shard is nearer to the query. Most of the `k` nearest rows here may then be
-    /// distant, hard to find and of no use to the caller. So the query does not calibrate the effort.
+    /// distant, hard to find and of no use to the caller. So it is sampled only with a score bound.
     pub is_secondary: bool,
-    /// Rows to score exactly, whatever the approximate index finds.
+    /// Rows to score exactly, whatever the approximate index finds. They win ties.
     pub own_rows: &'a [RowKey],
     /// Considers no rows but `own_rows`.
     pub is_own_rows_only: bool,
+    /// Ranks by this text too, or by it alone if there is neither `vector` nor `id`.
+    pub text: Option<&'a TextQuery>,
+    /// Limits the hits that have one value of an attribute.
+    pub grouping: Option<Grouping<'a>>,
+    /// The ids and scores that shards found for the [vector part](Self::get_vector_part), at the
+    /// view's watermark. The view then searches no vectors itself.
+    pub vector_hits: Option<&'a [(String, f32)]>,
 }
 
 /// One result of a search. All fields come from the same version of the row.
@@ -79,8 +108,8 @@ pub struct Hit<'a> {
     pub score: f32,
     /// When this version was written.
     pub commit_timestamp: Timestamp,
-    /// The row's attributes, as a JSON object.
-    pub attributes: &'a str,
+    /// The row's attributes.
+    pub attributes: StoredAttributes<'a>,
 }
 
 /// The state of the database at exactly one watermark.
@@ -89,12 +118,12 @@ pub struct Hit<'a> {
 pub struct ReadView {
     pub(super) snapshot: Snapshot,
     pub(super) collection_name: Box<str>,
-    /// Whether the target needs the vector index, and the attribute index.
-    pub(super) required_indexes: (bool, bool),
+    /// The indexes that the target needs.
+    pub(super) required_indexes: IndexSet,
     /// Absent if the view was opened without the pipeline.
     pub(super) indexes: Option<Arc<CollectionIndexes>>,
-    pub(super) has_vector_index: bool,
-    pub(super) has_attribute_index: bool,
+    /// Those of `indexes` that reads may use. They cover the watermark.
+    pub(super) usable_indexes: IndexSet,
     pub(super) exact_scan_bytes: usize,
 }
 
@@ -102,6 +131,23 @@ impl ReadView {
     /// Returns the timestamp of the view.
     pub fn get_watermark(&self) -> Watermark {
         Watermark(self.snapshot.get_timestamp())
+    }
+
+    /// Returns the lowest watermark at which the indexes of this view's target can serve.
+    pub fn get_index_floor(&self) -> Timestamp {
+        let indexes = self
+            .indexes
+            .iter()
+            .flat_map(|indexes| indexes.select_indexes(self.required_indexes));
+        indexes
+            .map(|index| index.backlog.get_floor())
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Returns the rows and the metadata at the watermark.
+    pub fn get_snapshot(&self) -> &Snapshot {
+        &self.snapshot
     }
 
     /// Returns every collection, in no particular order.
@@ -135,53 +181,89 @@ impl ReadView {
         Ok(self.get_table()?.find_rows(ids))
     }
 
+    /// Returns whether a recent read of the collection has needed the disk.
+    pub fn is_cold(&self) -> bool {
+        self.snapshot
+            .find_table(&self.collection_name)
+            .is_some_and(TableView::is_cold)
+    }
+
+    /// Records whether a read of this view has needed the disk.
+    pub fn record_disk_use(&self, needs_disk: bool) {
+        if let Ok(table) = self.get_table() {
+            table.record_disk_use(needs_disk);
+        }
+    }
+
     /// Returns whether `query` would take too long for a thread that also serves other requests.
-    pub fn is_expensive(&self, query: &SearchQuery<'_>) -> bool {
+    pub fn is_bulk(&self, query: &SearchQuery<'_>) -> bool {
         let Ok(table) = self.get_table() else {
             return false;
         };
         if query
             .filter
-            .is_some_and(|filter| filter.count_operands() > MAX_CHEAP_FILTER_OPERANDS)
+            .is_some_and(|filter| filter.count_operands() > MAX_INTERACTIVE_FILTER_OPERANDS)
         {
             return true;
         }
+        if let Some(text) = query.text {
+            return self.is_text_search_bulk(query, text);
+        }
+        if query.vector_hits.is_some() {
+            return false;
+        }
+        if query.grouping.is_some() {
+            return self.is_bulk(&query.get_first_round());
+        }
+        if let Some(filter) = query.filter.filter(|filter| filter.has_match())
+            && !query.is_own_rows_only
+        {
+            return self.read_attributes().is_none_or(|reader| {
+                let reader = reader.limit_text_lookups(MAX_INTERACTIVE_TOKENIZED_ROWS);
+                reader.select(filter).get_max_count() > MAX_INTERACTIVE_TOKENIZED_ROWS
+            });
+        }
         let dimension = table.get_collection().settings.dimension;
         let is_long_scan = |row_count: usize| {
-            row_count.saturating_mul(dimension.max(64) * size_of::<f32>()) > MAX_CHEAP_READ_BYTES
+            row_count.saturating_mul(dimension.max(64) * size_of::<f32>())
+                > MAX_INTERACTIVE_READ_BYTES
         };
         if query.is_own_rows_only || !is_long_scan(table.get_slot_count() as usize) {
             return false;
         }
         let vectors = self.create_planner(query, table).vectors;
-        let is_cheap_search = vectors.is_some_and(|(_, effort)| {
-            (query.k.max(MIN_SAMPLED_K) * dimension) as f32 * effort <= MAX_CHEAP_SEARCH_SIZE
+        let max_size = match table.is_cold() {
+            true => MAX_COLD_SEARCH_SIZE,
+            false => MAX_INTERACTIVE_SEARCH_SIZE,
+        };
+        let is_interactive_search = vectors.as_ref().is_some_and(|(_, rule)| {
+            (query.k.max(MIN_SAMPLED_K) * dimension) as f32 * rule.estimate_effort() <= max_size
         });
         let Some(filter) = query.filter.filter(|filter| !filter.is_empty()) else {
-            return !is_cheap_search;
+            return !is_interactive_search;
         };
-        if vectors.is_some_and(|(indexes, _)| {
+        if vectors.as_ref().is_some_and(|(indexes, _)| {
             indexes
                 .vectors
                 .structure
                 .partial_indexes
                 .find_index(filter)
-                .is_some_and(|index| index.get_effort(SearchClass::new(query.k, false)).is_some())
+                .is_some_and(|index| index.is_serving())
         }) {
-            return !is_cheap_search;
+            return !is_interactive_search;
         }
         // Rows that are scattered cost about three times as much as consecutive ones.
         self.read_attributes().is_none_or(|reader| {
             let candidates = reader.select(filter);
-            if is_cheap_search
-                && candidates.estimate_fraction() >= MIN_CHEAP_MATCH_FRACTION
+            if is_interactive_search
+                && candidates.estimate_fraction() >= MIN_INTERACTIVE_MATCH_FRACTION
                 && candidates.create_precise_column_filter().is_some()
             {
                 return false;
             }
             match candidates.measure_code_scan().filter(|_| vectors.is_some()) {
                 Some(size) => {
-                    size.code_bytes > MAX_CHEAP_READ_BYTES
+                    size.code_bytes > MAX_INTERACTIVE_READ_BYTES
                         || is_long_scan(3 * size.uncoded_row_count + SCORED_ROWS_PER_HIT * query.k)
                 }
                 None => is_long_scan(candidates.get_max_count().saturating_mul(3)),
@@ -200,10 +282,59 @@ impl ReadView {
         query: &SearchQuery<'_>,
     ) -> Result<impl ExactSizeIterator<Item = Hit<'a>> + use<'a>> {
         let table = self.get_table()?;
+        let (mut hits, scale): (_, ScoreScale) = match query.text {
+            Some(text) => (
+                self.rank_by_text(query, text, table)?,
+                ScoreScale::Similarity,
+            ),
+            None => (
+                self.rank_by_vector(query, table)?,
+                table.get_collection().settings.metric.into(),
+            ),
+        };
+        let get_score = move |rank: Rank| scale.to_score(rank.get_distance());
+        hits.iter().for_each(|hit| table.prefetch_row(hit.item));
+        let get_row = move |slot| table.get_row(slot).expect("a hit is visible");
+        // Slot numbers differ between replicas, so ties are ordered by id.
+        for ties in hits.chunk_by_mut(|left, right| left.rank == right.rank) {
+            ties.sort_unstable_by_key(|hit| get_row(hit.item).id);
+        }
+        Ok(hits.into_iter().map(move |hit| {
+            let row = get_row(hit.item);
+            Hit {
+                id: row.id,
+                score: get_score(hit.rank),
+                commit_timestamp: row.commit_timestamp,
+                attributes: row.attributes,
+            }
+        }))
+    }
+
+    /// Returns the `query.k` rows or groups nearest to the query's vector.
+    pub(super) fn rank_by_vector(
+        &self,
+        query: &SearchQuery<'_>,
+        table: TableView<'_>,
+    ) -> Result<Ranking> {
+        match query.vector_hits {
+            Some(hits) => resolve_shard_hits(hits, query, table),
+            None => rank_groups(query, table, None, |round| {
+                self.find_nearest_rows(round, table)
+            }),
+        }
+    }
+
+    /// Answers `query`, which has no `grouping`, from this view's rows.
+    pub(super) fn find_nearest_rows(
+        &self,
+        query: &SearchQuery<'_>,
+        table: TableView<'_>,
+    ) -> Result<Ranking> {
         let metric = table.get_collection().settings.metric;
+        let scale = ScoreScale::from(metric);
         let (vector, excluded_slot) = validate_query(query, table)?;
         let filter = query.filter.filter(|filter| !filter.is_empty());
-        let exact_query = ExactQuery::new(metric, vector);
+        let exact_query = ExactQuery::new(metric, &vector);
         let mut hits = TopHits::new(Criteria {
             table,
             query: &exact_query,
@@ -211,54 +342,35 @@ impl ReadView {
             filter,
             excluded_slot,
         });
+        hits.rounded_query = (table.get_collection().settings.vector_type)
+            .round_vector(&vector)
+            .map(|rounded| ExactQuery::new(metric, &rounded));
         // Like a small `k`, a user's threshold can leave only the first hits.
         hits.is_small_k =
             query.k < MIN_SAMPLED_K || query.score_threshold.is_some() && !query.has_score_bound;
         if let Some(score) = query.score_threshold.filter(|_| query.has_score_bound) {
-            hits.set_distance_bound(get_distance_above(metric, score));
-        } else if let Some(indexes) = self
-            .indexes
-            .as_ref()
-            .filter(|_| self.has_vector_index && filter.is_none() && !query.is_secondary)
-        {
-            let class = SearchClass::new(query.k, false);
-            let calibration = &indexes.vectors.structure.calibration;
-            calibration.record_search(class);
-            calibration.offer_search(class, &hits, 1.0);
+            hits.set_distance_bound(scale.get_distance_above(score));
         }
-        hits.submit_rows(query.own_rows);
+        if let Some(indexes) = self.indexes.as_ref().filter(|_| {
+            self.has_index(IndexSet::VECTORS)
+                && filter.is_none()
+                && (!query.is_secondary || query.has_score_bound)
+        }) {
+            let calibration = &indexes.vectors.structure.calibration;
+            calibration.record_search();
+            calibration.offer_search(&hits, 1.0);
+        }
         if !query.is_own_rows_only {
             self.create_planner(query, table).search(&mut hits);
         }
+        count_as_own_rows(|| hits.submit_own_rows(query.own_rows));
 
-        let mut neighbors = hits.into_neighbors();
-        truncate_neighbors(&mut neighbors, query, table);
+        let mut hits = hits.into_hits();
+        hits.truncate(query.k);
         if let Some(threshold) = query.score_threshold {
-            neighbors.retain(
-                |neighbor| match (metric, get_score(metric, neighbor.distance)) {
-                    (Metric::L2, score) => score <= threshold,
-                    (_, score) => score >= threshold,
-                },
-            );
+            hits.retain(|hit| scale.is_within(scale.to_score(hit.rank.get_distance()), threshold));
         }
-        neighbors
-            .iter()
-            .for_each(|neighbor| table.prefetch_row(neighbor.slot));
-        let get_row =
-            move |neighbor: &Neighbor| table.get_row(neighbor.slot).expect("a hit is visible");
-        // Slot numbers differ between replicas, so ties are ordered by id.
-        for ties in neighbors.chunk_by_mut(|left, right| left.distance == right.distance) {
-            ties.sort_unstable_by_key(|neighbor| get_row(neighbor).id);
-        }
-        Ok(neighbors.into_iter().map(move |neighbor| {
-            let row = get_row(&neighbor);
-            Hit {
-                id: row.id,
-                score: get_score(metric, neighbor.distance),
-                commit_timestamp: row.commit_timestamp,
-                attributes: row.attributes,
-            }
-        }))
+        Ok(hits)
     }
 
     pub(crate) fn get_table(&self) -> Result<TableView<'_>> {
@@ -268,16 +380,20 @@ impl ReadView {
             .ok_or_else(|| Error::collection_not_found(name))
     }
 
+    pub(super) fn has_index(&self, member: IndexSet) -> bool {
+        self.usable_indexes.intersects(member)
+    }
+
     pub(crate) fn get_indexes(&self) -> Option<&CollectionIndexes> {
         self.indexes.as_deref()
     }
 
     pub(crate) fn read_attributes(&self) -> Option<AttributeReader> {
-        let indexes = self.indexes.as_ref().filter(|_| self.has_attribute_index)?;
-        Some(AttributeReader::new(
-            &indexes.attributes,
-            self.snapshot.get_timestamp(),
-        ))
+        let indexes = self
+            .indexes
+            .as_ref()
+            .filter(|_| self.has_index(IndexSet::ATTRIBUTES))?;
+        Some(indexes.read_attributes(self.snapshot.get_timestamp()))
     }
 
     fn create_planner(&self, query: &SearchQuery<'_>, table: TableView<'_>) -> Planner<'_> {
@@ -285,19 +401,13 @@ impl ReadView {
             return Planner::default();
         };
         let size = TableSize::classify(table, self.exact_scan_bytes);
-        let is_approximate = self.has_vector_index && !query.is_exact && size != TableSize::Small;
-        let class = SearchClass::new(query.k, !query.filter.is_none_or(Filter::is_empty));
-        let managed = &indexes.vectors.structure;
-        // A graph can have rows that no effort reaches, which only its calibration shows.
-        let can_scan = size == TableSize::Medium || managed.kind == IndexKind::Graph;
-        let effort = managed
-            .calibration
-            .get_effort(class, table.get_row_count(), can_scan);
+        let is_approximate =
+            self.has_index(IndexSet::VECTORS) && !query.is_exact && size != TableSize::Small;
+        let calibration = &indexes.vectors.structure.calibration;
+        let rule = calibration.get_rule(table.get_row_count(), size == TableSize::Medium);
         Planner {
-            attributes: self.has_attribute_index.then_some(indexes),
-            vectors: effort
-                .filter(|_| is_approximate)
-                .map(|effort| (indexes, effort)),
+            attributes: self.has_index(IndexSet::ATTRIBUTES).then_some(indexes),
+            vectors: rule.filter(|_| is_approximate).map(|rule| (indexes, rule)),
         }
     }
 }
@@ -306,7 +416,7 @@ impl ReadView {
 fn validate_query<'a>(
     query: &SearchQuery<'a>,
     table: TableView<'a>,
-) -> Result<(&'a [f32], Option<u32>)> {
+) -> Result<(Cow<'a, [f32]>, Option<Slot>)> {
     validate_range("k", query.k, 1, MAX_K)?;
     if let Some(threshold) = query
         .score_threshold
@@ -325,10 +435,15 @@ fn validate_query<'a>(
             query.vector.iter().copied(),
             collection.settings,
         )?;
-        return Ok((query.vector, slot));
+        return Ok((query.vector.into(), slot));
+    };
+    let is_in_scope = |&slot: &Slot| {
+        let row = query.scope.zip(table.get_row(slot));
+        row.is_none_or(|(scope, row)| row.attributes.matches(scope.get_filter()))
     };
     let vector = slot
-        .and_then(|slot| table.get_vector(slot))
+        .filter(is_in_scope)
+        .and_then(|slot| table.read_vector(slot))
         .ok_or_else(|| {
             let message = format!(
                 "id {} does not exist in collection {}",
@@ -340,38 +455,6 @@ fn validate_query<'a>(
     Ok((vector, slot))
 }
 
-/// Keeps the first `query.k` of the sorted `neighbors`. Of tied rows, `query.own_rows` are kept first.
-fn truncate_neighbors(
-    neighbors: &mut Vec<Neighbor>,
-    query: &SearchQuery<'_>,
-    table: TableView<'_>,
-) {
-    if neighbors.len() <= query.k {
-        return;
-    }
-    let is_own_row = |row: Row<'_>| query.own_rows.contains(&RowKey::from_id(row.id));
-    for ties in neighbors.chunk_by_mut(|left, right| left.distance == right.distance) {
-        ties.sort_by_key(|neighbor| !table.get_row(neighbor.slot).is_some_and(is_own_row));
-    }
-    neighbors.truncate(query.k);
-}
-
-fn get_score(metric: Metric, distance: f64) -> f32 {
-    match metric {
-        // Subtracting from zero never gives negative zero.
-        Metric::Cosine | Metric::Dot => 0.0 - distance as f32,
-        Metric::L2 => distance.sqrt() as f32,
-    }
-}
-
-/// Returns a distance just above that of every row with `score`.
-fn get_distance_above(metric: Metric, score: f32) -> f64 {
-    match metric {
-        Metric::Cosine | Metric::Dot => (-score).next_up().into(),
-        Metric::L2 => f64::from(score.next_up()).powi(2),
-    }
-}
-
 fn describe_collection(table: TableView<'_>) -> CollectionInfo<'_> {
     let collection = table.get_collection();
     CollectionInfo {
@@ -379,55 +462,8 @@ fn describe_collection(table: TableView<'_>) -> CollectionInfo<'_> {
         name: &collection.name,
         settings: collection.settings,
         index_kind: collection.index_kind.unwrap_or_default(),
+        text_attributes: &collection.text_attributes,
+        aliases: &collection.aliases,
         row_count: table.get_row_count(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidegate_core::Command;
-    use tidegate_core::command::{Operation, Upsert, Write};
-    use tidegate_store::Store;
-
-    use super::*;
-    use crate::{EngineOptions, IndexEngine, ReadTarget};
-
-    #[test]
-    fn a_graph_is_not_searched_before_it_is_calibrated() {
-        for (kind, is_searched) in [(IndexKind::Partitioned, true), (IndexKind::Graph, false)] {
-            let (store, mut writer) = Store::open_in_memory();
-            let directory = tempfile::tempdir().unwrap();
-            let options = EngineOptions {
-                thread_count: 1,
-                exact_scan_bytes: 0,
-                ..EngineOptions::default()
-            };
-            let engine = IndexEngine::start(store, directory.path(), options).unwrap();
-            let (collection, dimension, metric) = ("rows", 1, Metric::Dot);
-            let commands = [
-                Operation::CreateCollection(CollectionSettings { dimension, metric }),
-                Operation::SetIndexKind(Some(kind)),
-                Operation::Write(Write {
-                    upserts: [Upsert::new("a", &[1.0], "{}")].into_iter().collect(),
-                    ..Write::default()
-                }),
-            ]
-            .map(|operation| {
-                Command {
-                    request_id: None,
-                    collection,
-                    operation,
-                }
-                .encode()
-            });
-            writer.apply_batch(Timestamp(1), &commands);
-            let target = ReadTarget::Search {
-                collection,
-                has_filter: false,
-            };
-            let view = engine.open_view(target, Timestamp(1)).unwrap();
-            let planner = view.create_planner(&SearchQuery::default(), view.get_table().unwrap());
-            assert_eq!(planner.vectors.is_some(), is_searched, "{kind}");
-        }
     }
 }

@@ -6,11 +6,6 @@ use tidegate_index::SearchQuery;
 
 use crate::fixture::*;
 
-test_each_kind!(
-    every_row_with_an_own_key_is_scored,
-    a_restart_does_not_give_a_row_the_entry_of_another
-);
-
 /// XXH3 multiplies the two halves of a block, each combined with a constant. These exchange the factors.
 const IDS: [&str; 2] = [
     "$_DY\x17,%.$_DY\x17,%.-colliding-row-0",
@@ -34,8 +29,9 @@ fn search_ids(fixture: &Fixture, query: &SearchQuery<'_>) -> Vec<String> {
     Vec::from_iter(view.search(query).unwrap().map(|hit| hit.id.to_owned()))
 }
 
-fn every_row_with_an_own_key_is_scored(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn every_row_with_an_own_key_is_scored() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let vector = generate_vector(0);
     // Among 2,000 equal rows, no index would pick the colliding ones.
     let rows = Vec::from_iter((0..2_000).map(|number| TestRow::new(number, vector.clone())));
@@ -52,21 +48,27 @@ fn every_row_with_an_own_key_is_scored(kind: IndexKind) {
     assert_eq!(ids, IDS);
 }
 
-fn a_restart_does_not_give_a_row_the_entry_of_another(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn a_restart_does_not_give_a_row_the_entry_of_another() {
     let vector = generate_vector(1 << 20);
     let opposite = Vec::from_iter(vector.iter().map(|component| -component));
-    write_colliding_rows(&mut fixture, [&opposite, &vector]);
-    fixture.load(&generate_rows(0..5_000));
-    fixture.wait_until_indexed();
-    fixture.engine.shutdown();
-    fixture.apply(Operation::Write(Write {
-        deletes: [IDS[0]].into(),
-        ..Write::default()
-    }));
+    let vectors = [&opposite[..], &vector];
+    for (deleted, kept) in [(0, 1), (1, 0)] {
+        let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+        write_colliding_rows(&mut fixture, vectors);
+        fixture.load(&generate_rows(0..5_000));
+        fixture.wait_until_indexed();
+        fixture.engine.shutdown();
+        fixture.apply(Operation::Write(Write {
+            deletes: [IDS[deleted]].into(),
+            ..Write::default()
+        }));
 
-    let fixture = Fixture::open(fixture.close());
-    fixture.wait_until_indexed();
-    assert_ne!(fixture.engine.get_status().inserted_rows, 0);
-    assert_eq!(search_ids(&fixture, &build_query(&vector, 1)), [IDS[1]]);
+        let fixture = Fixture::open(fixture.close());
+        fixture.wait_until_indexed();
+        // So the search can find the row only by its loaded entry.
+        assert_eq!(fixture.engine.get_status().inserted_rows, 0);
+        let ids = search_ids(&fixture, &build_query(vectors[kept], 1));
+        assert_eq!(ids, [IDS[kept]]);
+    }
 }

@@ -13,8 +13,6 @@ use tidegate_index::{IndexEngine, SearchQuery};
 
 use crate::fixture::*;
 
-test_each_kind!(every_response_is_a_snapshot_at_its_watermark);
-
 const ROW_COUNT: u64 = 3_000;
 
 /// For each row, when it changed and to which generated vector. `None` is a deletion.
@@ -79,20 +77,21 @@ fn check_search(
             .map(|(left, right)| left * right)
             .sum();
         assert_eq!(
-            (hit.commit_timestamp, hit.attributes),
+            (hit.commit_timestamp, &*hit.attributes.read()),
             (timestamp, &*build_attributes(version))
         );
         assert!(
             (hit.score - score).abs() < 1e-4,
             "{hit:?} should score {score}"
         );
-        assert!(filter.is_none_or(|filter| filter.matches(hit.attributes)));
+        assert!(filter.is_none_or(|filter| filter.matches(&hit.attributes.read())));
     }
     Some(hits[0].id == number.to_string())
 }
 
-fn every_response_is_a_snapshot_at_its_watermark(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn every_response_is_a_snapshot_at_its_watermark() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let engine = Arc::clone(&fixture.engine);
     let history = RwLock::new(vec![Vec::new(); ROW_COUNT as usize]);
     let is_finished = AtomicBool::new(false);
@@ -141,7 +140,7 @@ fn every_response_is_a_snapshot_at_its_watermark(kind: IndexKind) {
                 .for_each(|&(number, version)| history[number as usize].push((timestamp, version)));
             drop(history);
             if round == 300 {
-                fixture.apply(Operation::SetIndexKind(Some(kind)));
+                fixture.apply(Operation::SetIndexKind(Some(IndexKind::default())));
             }
             if !is_burst {
                 wait_until("the backlog is short", || {

@@ -7,13 +7,9 @@ use tidegate_index::{ReadTarget, ScanCursor, SearchQuery};
 
 use crate::fixture::*;
 
-test_each_kind!(
-    recall_holds_at_every_selectivity,
-    a_frequent_filter_gets_a_partial_index_that_follows_writes
-);
-
-fn recall_holds_at_every_selectivity(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn recall_holds_at_every_selectivity() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let mut rows = generate_rows(0..20_000);
     for row in &mut rows {
         row.attributes = format!(
@@ -58,7 +54,8 @@ fn recall_holds_at_every_selectivity(kind: IndexKind) {
             })
             .unwrap();
         assert_eq!(
-            hits.filter(|hit| filter.matches(hit.attributes)).count(),
+            hits.filter(|hit| filter.matches(&hit.attributes.read()))
+                .count(),
             match_count.min(300),
             "{text}"
         );
@@ -153,8 +150,9 @@ fn a_scan_returns_each_row_once_across_replicas_and_concurrent_writes() {
     );
 }
 
-fn a_frequent_filter_gets_a_partial_index_that_follows_writes(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn a_frequent_filter_gets_a_partial_index_that_follows_writes() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let mut rows = generate_rows(0..8_000);
     fixture.load(&rows);
     fixture.wait_until_indexed();
@@ -259,7 +257,9 @@ fn new_filters_keep_their_recall_once_an_attribute_has_codes() {
         // The rows lie far from the origin, and their norms differ.
         let transform = |index: u64, vector: &mut Vec<f32>| {
             let scale = 1.0 + (index % 7) as f32 / 4.0;
-            (vector.iter_mut()).for_each(|value| *value = *value * scale + 0.5);
+            vector
+                .iter_mut()
+                .for_each(|value| *value = *value * scale + 0.5);
         };
         let generate_version = |number: u64, version: u64| {
             let mut vector = generate_vector(version);
@@ -277,7 +277,7 @@ fn new_filters_keep_their_recall_once_an_attribute_has_codes() {
         fixture.load(&rows);
         fixture.wait_until_indexed();
         let mut queries = generate_queries(60);
-        (queries.iter_mut()).for_each(|vector| transform(0, vector));
+        queries.iter_mut().for_each(|vector| transform(0, vector));
 
         let mut limits = (0..).map(|step| 0.4 + f64::from(step) * 1e-7);
         let mut assert_recalls = |fixture: &Fixture, queries: &[Vec<f32>]| {
@@ -375,7 +375,9 @@ fn check_recall_in_tight_clusters(metric: Metric) {
     let generate_member = |index: u64| -> Vec<f32> {
         let center = generate_vector(index % CLUSTER_COUNT);
         let offset = generate_vector(1_000 + index);
-        (center.iter().zip(offset))
+        center
+            .iter()
+            .zip(offset)
             .map(|(center, offset)| center + 0.002 * offset)
             .collect()
     };
@@ -442,7 +444,7 @@ fn columns_follow_updates_and_keep_the_recall_of_distant_matches() {
     });
     // Slots are reused, and each new version is searched for while it may be in a tail.
     let count_matches = |rows: &[TestRow]| {
-        (rows.iter())
+        rows.iter()
             .filter(|row| filter.matches(&row.attributes))
             .count()
     };

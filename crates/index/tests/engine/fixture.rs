@@ -10,14 +10,14 @@ use tempfile::TempDir;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, IndexKind, Metric, Timestamp};
 use tidegate_dataset::Generator;
-use tidegate_index::{EngineOptions, IndexEngine, ReadTarget, ReadView, SearchQuery};
+use tidegate_index::{EngineOptions, IndexEngine, IndexSet, ReadTarget, ReadView, SearchQuery};
 use tidegate_store::{Store, StoreOptions, StoreWriter};
 
 pub const COLLECTION: &str = "notes";
 pub const DIMENSION: usize = 32;
 pub const SEARCH: ReadTarget<'static> = ReadTarget::Search {
     collection: COLLECTION,
-    has_filter: true,
+    indexes: IndexSet::for_vector_search(true),
 };
 /// An indexing delay that outlasts any test.
 pub const ENDLESS_DELAY: Duration = Duration::from_secs(3_600);
@@ -183,10 +183,9 @@ impl Fixture {
     }
 
     pub fn apply_creation(&mut self, kind: IndexKind, metric: Metric) {
-        self.apply(Operation::CreateCollection(CollectionSettings {
-            dimension: DIMENSION,
-            metric,
-        }));
+        self.apply(Operation::CreateCollection(CollectionSettings::new(
+            DIMENSION, metric,
+        )));
         self.apply(Operation::SetIndexKind(Some(kind)));
     }
 
@@ -240,10 +239,9 @@ impl Fixture {
         get_attributes: impl Fn(usize) -> String,
     ) {
         let dimension = vectors[0].len();
-        self.apply(Operation::CreateCollection(CollectionSettings {
-            dimension,
-            metric,
-        }));
+        self.apply(Operation::CreateCollection(CollectionSettings::new(
+            dimension, metric,
+        )));
         let rows = vectors.iter().enumerate().map(|(index, vector)| TestRow {
             number: index as u64,
             vector: vector.clone(),
@@ -265,7 +263,15 @@ impl Fixture {
     pub fn wait_until_indexed(&self) {
         wait_until("all rows are indexed", || {
             let status = self.engine.get_status();
-            (status.is_ready && status.backlog_rows == 0 && status.indexes.len() == 2).then_some(())
+            let is_rebuilding = status
+                .indexes
+                .iter()
+                .any(|index| index.name.ends_with("-rebuild"));
+            (status.is_ready
+                && status.backlog_rows == 0
+                && status.indexes.len() >= 2
+                && !is_rebuilding)
+                .then_some(())
         });
     }
 

@@ -34,7 +34,10 @@ impl Topics {
     /// Returns `count` vectors, of which number `i` is in topic `i % TOPIC_COUNT`.
     fn generate_vectors(&mut self, count: usize, noise: f32) -> Vec<Vec<f32>> {
         let mut add_noise = |value: &f32| value + self.rng.random_range(-noise..noise);
-        (self.centers.iter().cycle().take(count))
+        self.centers
+            .iter()
+            .cycle()
+            .take(count)
             .map(|center| center.iter().map(&mut add_noise).collect())
             .collect()
     }
@@ -250,6 +253,20 @@ fn an_isolated_best_hit_is_found_after_queries_near_stored_rows() {
 }
 
 #[test]
+fn an_isolated_best_hit_is_found_although_such_rows_are_too_rare_to_sample() {
+    let mut topics = Topics::new();
+    topics.centers.truncate(100);
+    let mut rows = topics.generate_unrelated_vectors(100);
+    let pairs = rows.iter().zip(&topics.centers);
+    let queries = Vec::from_iter(
+        pairs.map(|(row, center)| Vec::from_iter(row.iter().zip(center).map(|(a, b)| a + 0.9 * b))),
+    );
+    rows.extend(topics.generate_vectors(100_000, 0.1));
+    let fixture = load_calibrated_fixture(&rows, &topics.generate_vectors(300, 0.1));
+    fixture.assert_recall(&queries, build_query(&[], 1));
+}
+
+#[test]
 fn an_isolated_second_hit_is_found_if_the_query_is_a_stored_row() {
     let [rows, queries] = generate_isolated_hits(10, 1.0);
     let fixture = load_calibrated_fixture(&[rows, queries.clone()].concat(), &queries[..300]);
@@ -306,7 +323,7 @@ fn off_topic_queries_keep_their_recall_on_a_calibrated_graph() {
 }
 
 #[test]
-fn a_graph_search_is_exact_while_many_deleted_nodes_precede_its_hits() {
+fn a_search_keeps_its_recall_while_many_deleted_rows_precede_its_hits() {
     let mut topics = Topics::new();
     let mut vectors = topics.generate_unrelated_vectors(8_000);
     for value in vectors[..300].iter_mut().flatten() {
@@ -319,11 +336,8 @@ fn a_graph_search_is_exact_while_many_deleted_nodes_precede_its_hits() {
     calibrate_effort(&fixture, &queries, build_query(&[], 10), |status| {
         status.sampled_recall
     });
-    // This view prevents the removal of the nodes.
+    // This view prevents the removal of the rows.
     let _old_view = fixture.open_view();
     fixture.write(&[], &Vec::from_iter(0..300));
-    let view = fixture.open_view();
-    for vector in &queries {
-        assert_eq!(measure_recall(&view, &build_query(vector, 10)), 1.0);
-    }
+    fixture.assert_recall(&queries, build_query(&[], 10));
 }

@@ -7,17 +7,9 @@ use tidegate_index::SearchQuery;
 
 use crate::fixture::*;
 
-test_each_kind!(
-    holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector,
-    holds_on_unclustered_rows_far_from_the_origin,
-    holds_with_widely_varying_norms_under_dot,
-    holds_beside_a_mass_of_identical_vectors,
-    holds_after_the_nearest_thousand_rows_are_deleted,
-    calibration_adapts_to_queries_from_another_distribution,
-);
-
-fn holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let rows = generate_rows(0..15_000);
     fixture.load(&rows);
     fixture.assert_recall(&generate_queries(200), build_query(&[], 10));
@@ -28,9 +20,10 @@ fn holds_right_after_a_bulk_load_and_finds_rows_by_their_own_vector(kind: IndexK
     fixture.assert_rows_are_found(&rows);
 }
 
-fn holds_on_unclustered_rows_far_from_the_origin(kind: IndexKind) {
+#[test]
+fn holds_on_unclustered_rows_far_from_the_origin() {
     let rng = &mut StdRng::seed_from_u64(1);
-    let mut fixture = Fixture::new(kind, Metric::L2);
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
     let rows: Vec<_> = (0..10_000)
         .map(|number| TestRow::new(number, generate_uniform_vector(rng, 1_000.0)))
         .collect();
@@ -43,9 +36,10 @@ fn holds_on_unclustered_rows_far_from_the_origin(kind: IndexKind) {
     fixture.assert_rows_are_found(&rows[..3_000]);
 }
 
-fn holds_with_widely_varying_norms_under_dot(kind: IndexKind) {
+#[test]
+fn holds_with_widely_varying_norms_under_dot() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let mut fixture = Fixture::new(kind, Metric::Dot);
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Dot);
     let mut rows = generate_rows(0..10_000);
     for row in &mut rows {
         let scale = 10f32.powf(rng.random_range(-3.0..3.0));
@@ -57,8 +51,9 @@ fn holds_with_widely_varying_norms_under_dot(kind: IndexKind) {
     fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
 }
 
-fn holds_beside_a_mass_of_identical_vectors(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn holds_beside_a_mass_of_identical_vectors() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let repeated_vector = generate_vector(0);
     fixture.load(&Vec::from_iter(
         (0..1_000).map(|number| TestRow::new(number, repeated_vector.clone())),
@@ -83,8 +78,9 @@ fn holds_beside_a_mass_of_identical_vectors(kind: IndexKind) {
     }
 }
 
-fn holds_after_the_nearest_thousand_rows_are_deleted(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn holds_after_the_nearest_thousand_rows_are_deleted() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     fixture.load(&generate_rows(0..10_000));
     fixture.wait_for_calibration();
     let rng = &mut StdRng::seed_from_u64(4);
@@ -122,9 +118,10 @@ fn holds_after_the_nearest_thousand_rows_are_deleted(kind: IndexKind) {
     fixture.assert_recall(&generate_queries(500), build_query(&[], 10));
 }
 
-fn calibration_adapts_to_queries_from_another_distribution(kind: IndexKind) {
+#[test]
+fn calibration_adapts_to_queries_from_another_distribution() {
     let rng = &mut StdRng::seed_from_u64(3);
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     // Rows in tight clusters are trivial queries, unlike vectors between the clusters.
     let centers: Vec<_> = (0..800)
         .map(|_| generate_uniform_vector(rng, 0.0))
@@ -193,14 +190,16 @@ fn holds_for_each_k_and_selectivity_on_small_clusters_after_a_load_and_a_restart
     let (checked_queries, other_queries) = queries.split_at(100);
     let filters = [9, 6, 2]
         .map(|bound| Filter::parse(&format!(r#"{{"group": {{"$lt": {bound}}}}}"#)).unwrap());
-    let templates = Vec::from_iter((filters.iter().map(Some).chain([None])).flat_map(|filter| {
+    let templates = Vec::from_iter(filters.iter().map(Some).chain([None]).flat_map(|filter| {
         [10, 30, 100].map(|k| SearchQuery {
             filter,
             ..build_query(&[], k)
         })
     }));
     let assert_recalls = |fixture: &Fixture| {
-        (templates.iter()).for_each(|&template| fixture.assert_recall(checked_queries, template));
+        templates
+            .iter()
+            .for_each(|&template| fixture.assert_recall(checked_queries, template));
     };
     for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
         let mut fixture = Fixture::new(IndexKind::default(), metric);

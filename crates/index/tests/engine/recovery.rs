@@ -5,18 +5,11 @@ use std::sync::Arc;
 use tidegate_core::command::{MetadataUpdate, Operation};
 use tidegate_core::{ClusterVersion, IndexKind, Metric, Timestamp};
 use tidegate_filter::Filter;
-use tidegate_index::IndexEngine;
-use tidegate_index::SearchQuery;
+use tidegate_index::{IndexEngine, ReadTarget, SearchQuery};
+use tidegate_store::difference::Spool;
 use tidegate_store::{ChangeBatch, ChangeListener, Store};
 
 use crate::fixture::*;
-
-test_each_kind!(
-    a_restart_inserts_only_the_changed_rows,
-    a_saved_index_is_used_when_the_log_replays_its_rows,
-    a_damaged_index_file_is_rebuilt,
-    a_state_transfer_replaces_the_indexes
-);
 
 fn create_loaded_fixture(kind: IndexKind, rows: &[TestRow]) -> Fixture {
     let mut fixture = Fixture::new(kind, Metric::Cosine);
@@ -55,9 +48,10 @@ fn assert_recovery(fixture: &Fixture, rows: &[TestRow], deleted_row: &TestRow) {
     );
 }
 
-fn a_restart_inserts_only_the_changed_rows(kind: IndexKind) {
+#[test]
+fn a_restart_inserts_only_the_changed_rows() {
     let mut rows = generate_rows(0..5_000);
-    let mut fixture = create_loaded_fixture(kind, &rows);
+    let mut fixture = create_loaded_fixture(IndexKind::default(), &rows);
     fixture.engine.shutdown();
     rows[1_000..1_200]
         .iter_mut()
@@ -79,11 +73,12 @@ fn a_restart_inserts_only_the_changed_rows(kind: IndexKind) {
     assert_recovery(&fixture, &rows[1..3_000], &rows[4_000]);
 }
 
-fn a_saved_index_is_used_when_the_log_replays_its_rows(kind: IndexKind) {
+#[test]
+fn a_saved_index_is_used_when_the_log_replays_its_rows() {
     let rows = generate_rows(0..5_000);
-    let fixture = create_loaded_fixture(kind, &rows);
+    let fixture = create_loaded_fixture(IndexKind::default(), &rows);
     let mut fixture = Fixture::open(fixture.close_without_row_checkpoint());
-    fixture.apply_creation(kind, Metric::Cosine);
+    fixture.apply_creation(IndexKind::default(), Metric::Cosine);
     assert!(!fixture.engine.is_ready());
     fixture.load(&rows);
     fixture.write(&[], &[0]);
@@ -124,18 +119,21 @@ fn a_filtered_search_is_not_served_from_before_the_restore_of_the_vector_index()
     });
 }
 
-fn a_damaged_index_file_is_rebuilt(kind: IndexKind) {
+#[test]
+fn a_damaged_index_file_is_rebuilt() {
     let rows = generate_rows(0..2_000);
-    let mut fixture = create_loaded_fixture(kind, &rows);
+    let mut fixture = create_loaded_fixture(IndexKind::default(), &rows);
     fixture.write(&[], &[0]);
     let damages: [fn(&mut Vec<u8>); 3] = [
         |bytes| bytes.truncate(bytes.len() - 1),
-        |bytes| *bytes.iter_mut().nth_back(1_000).unwrap() ^= 1,
+        |bytes| *bytes.iter_mut().nth_back(20).unwrap() ^= 1,
         Vec::clear,
     ];
     for damage in damages {
         fixture.engine.shutdown();
-        let path = fixture.list_index_files().pop().unwrap();
+        let mut paths = fixture.list_index_files();
+        paths.retain(|path| path.extension() == Some("index".as_ref()));
+        let path = paths.pop().unwrap();
         let mut bytes = std::fs::read(&path).unwrap();
         damage(&mut bytes);
         std::fs::write(&path, bytes).unwrap();
@@ -145,11 +143,12 @@ fn a_damaged_index_file_is_rebuilt(kind: IndexKind) {
     }
 }
 
-fn a_state_transfer_replaces_the_indexes(kind: IndexKind) {
+#[test]
+fn a_state_transfer_replaces_the_indexes() {
     let rows = generate_rows(0..5_000);
-    let mut follower = create_loaded_fixture(kind, &rows[..3_000]);
+    let mut follower = create_loaded_fixture(IndexKind::default(), &rows[..3_000]);
     let old_view = follower.open_view();
-    let mut source = Fixture::new(kind, Metric::Cosine);
+    let mut source = Fixture::new(IndexKind::default(), Metric::Cosine);
     source.engine.shutdown();
     source.load(&rows);
     source.write(&[], &Vec::from_iter(0..500));
@@ -162,6 +161,51 @@ fn a_state_transfer_replaces_the_indexes(kind: IndexKind) {
     );
     follower.write(&rows[..1], &[]);
     follower.assert_rows_are_found(&rows[..1]);
+}
+
+/// Asserts that an engine serves nothing while the rows of its store are incomplete.
+struct EarlyReader(Arc<IndexEngine>, Arc<Store>);
+
+impl ChangeListener for EarlyReader {
+    fn on_changes(&self, batch: &ChangeBatch) {
+        if !self.1.is_complete() {
+            let target = ReadTarget::Rows(COLLECTION);
+            assert!(!self.0.is_ready());
+            assert!(self.0.open_view(target, Timestamp::ZERO).is_err());
+            assert!(self.0.open_view_at(target, batch.timestamp).is_err());
+        }
+    }
+
+    fn on_reset(&self) {}
+}
+
+#[test]
+fn a_difference_inserts_only_the_changed_rows_and_serves_none_early() {
+    let (kind, rows) = (IndexKind::default(), generate_rows(0..3_300));
+    let [mut follower, mut source] = [(); 2].map(|()| create_loaded_fixture(kind, &rows[..3_000]));
+    for rows in rows[3_000..].chunks(30) {
+        source.write(rows, &[]);
+    }
+    source.write(&[], &Vec::from_iter(0..500));
+    let reader = EarlyReader(follower.engine.clone(), follower.store.clone());
+    let (subscription, _) = follower.store.subscribe(Arc::new(reader));
+    transfer_difference(&mut source, &mut follower);
+    drop(subscription);
+    assert_recovery(&follower, &rows[500..], &rows[0]);
+    follower.wait_until_indexed();
+    assert_eq!(follower.engine.get_status().inserted_rows, 3_300);
+}
+
+fn transfer_difference(source: &mut Fixture, follower: &mut Fixture) {
+    let directory = follower.directory.path().join("spool");
+    let source = source
+        .writer
+        .pin_source_state(follower.store.get_applied_timestamp(), Vec::new());
+    Spool::write_difference(&directory, &source, &follower.store).unwrap();
+    follower
+        .writer
+        .apply_spool(&directory, &[], |_, _| {})
+        .unwrap();
 }
 
 fn transfer_state(source: &mut Fixture, follower: &mut Fixture) {
@@ -178,6 +222,11 @@ fn transfer_state(source: &mut Fixture, follower: &mut Fixture) {
 
 #[test]
 fn a_rebuild_that_a_state_transfer_skips_is_carried_out_once() {
+    check_skipped_rebuild(transfer_state);
+    check_skipped_rebuild(transfer_difference);
+}
+
+fn check_skipped_rebuild(transfer_state: fn(&mut Fixture, &mut Fixture)) {
     let (kind, rows) = (IndexKind::default(), generate_rows(0..3_000));
     let [mut follower, mut source] =
         [(); 2].map(|()| Fixture::open(create_loaded_fixture(kind, &rows).close()));

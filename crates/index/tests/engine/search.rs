@@ -6,11 +6,6 @@ use tidegate_index::{ReadTarget, SearchQuery};
 
 use crate::fixture::*;
 
-test_each_kind!(
-    returns_every_row_when_there_are_fewer_than_k,
-    scores_own_rows_exactly
-);
-
 fn compute_score(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
     let dot = |left: &[f32], right: &[f32]| -> f64 {
         left.iter()
@@ -59,7 +54,7 @@ fn exact_search_equals_a_float64_scan_and_honors_the_score_threshold() {
         assert_eq!(hits.len(), 20);
         for (hit, (score, number)) in hits.iter().zip(expected) {
             assert_eq!(hit.id, number.to_string());
-            assert_eq!(hit.attributes, rows[number as usize].attributes);
+            assert_eq!(hit.attributes.read(), rows[number as usize].attributes);
             assert!(
                 (f64::from(hit.score) - score).abs() < 1e-5,
                 "{metric}: {hit:?}, expected {score}"
@@ -79,12 +74,13 @@ fn exact_search_equals_a_float64_scan_and_honors_the_score_threshold() {
             ..query
         };
         assert!(view.search(&bounded).unwrap().eq(limited));
-        assert!(view.is_expensive(&query));
+        assert!(view.is_bulk(&query));
     }
 }
 
-fn returns_every_row_when_there_are_fewer_than_k(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::L2);
+#[test]
+fn returns_every_row_when_there_are_fewer_than_k() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
     let vector = &generate_queries(1)[0];
     assert_eq!(
         search_numbers(&fixture.open_view(), &build_query(vector, 10)),
@@ -103,8 +99,9 @@ fn returns_every_row_when_there_are_fewer_than_k(kind: IndexKind) {
     );
 }
 
-fn scores_own_rows_exactly(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn scores_own_rows_exactly() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     let vector = generate_vector(0);
     fixture.load(&Vec::from_iter(
         (0..2_000).map(|number| TestRow::new(number, vector.clone())),

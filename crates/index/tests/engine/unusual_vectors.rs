@@ -1,18 +1,25 @@
 //! Recall on vectors whose estimated distances underflow or are biased.
 
+use std::borrow::Cow;
+
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidegate_core::{IndexKind, Metric};
+use tidegate_core::{IndexKind, Metric, VectorType};
 use tidegate_filter::Filter;
 use tidegate_index::SearchQuery;
+use tidegate_index::partition::PartitionIndex;
+use tidegate_index::stopping::FixedWork;
+use tidegate_index::vector_index::{
+    IndexQuery, Reranker, UpdateContext, VectorIndex, VectorSource,
+};
+use tidegate_store::Slot;
 
 use crate::fixture::*;
 
-test_each_kind!(recall_holds_on_tiny_vectors_alone_or_beside_ordinary_ones);
-
-fn recall_holds_on_tiny_vectors_alone_or_beside_ordinary_ones(kind: IndexKind) {
+#[test]
+fn recall_holds_on_tiny_vectors_alone_or_beside_ordinary_ones() {
     for ordinary_count in [0, 500] {
-        let mut fixture = Fixture::new(kind, Metric::L2);
+        let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
         let mut rows = generate_rows(0..6_100);
         let tiny_values = rows[ordinary_count..]
             .iter_mut()
@@ -136,7 +143,9 @@ fn sampling_reports_and_restores_the_recall_of_code_scans() {
             .iter()
             .map(|vector| measure_recall(&view, &SearchQuery { vector, ..template }));
         let recall = recalls.sum::<f64>() / queries.len() as f64;
-        (fixture.engine.get_status().indexes[0].sampled_filtered_recall).filter(|_| recall >= 0.95)
+        fixture.engine.get_status().indexes[0]
+            .sampled_filtered_recall
+            .filter(|_| recall >= 0.95)
     });
 }
 
@@ -157,5 +166,74 @@ fn code_scans_keep_the_recall_on_tiny_rows_or_queries() {
             .flatten()
             .for_each(|value| *value *= query_scale);
         assert_code_scan_recall(&load_vectors(metric, rows, |index| index % 4), queries);
+    }
+}
+
+struct Rows(Vec<Vec<f32>>);
+
+impl VectorSource for Rows {
+    fn read_vector(&self, slot: Slot) -> Cow<'_, [f32]> {
+        self.0[slot.to_index()].as_slice().into()
+    }
+}
+
+/// Has one hit at a tiny distance, and records the submitted slots.
+struct SubmittedSlots<'a> {
+    rounded_query: Option<&'a [f32]>,
+    slots: Vec<Slot>,
+}
+
+impl Reranker for SubmittedSlots<'_> {
+    fn rerank(&mut self, slots: &[Slot]) {
+        self.slots.extend(slots);
+    }
+
+    fn get_distance_bound(&self) -> f32 {
+        1e-6
+    }
+
+    fn get_rounded_query(&self) -> Option<&[f32]> {
+        self.rounded_query
+    }
+
+    fn list_distances(&self, distances: &mut Vec<f64>) {
+        distances.push(1e-6);
+    }
+
+    fn compute_distance(&self, _: Slot) -> Option<f32> {
+        Some(1.0)
+    }
+}
+
+#[test]
+fn a_search_scores_the_row_that_equals_its_rounded_query() {
+    let rounded = VectorType::Float16.round_vector(&[0.1, 1.0]);
+    assert_eq!(rounded, Some(vec![1638.0 / 16384.0, 1.0]));
+    for vector in [[0.5, 1.0], [1e-9, 0.0], [0.1, 1e9]] {
+        assert_eq!(VectorType::Float16.round_vector(&vector), None);
+    }
+
+    let mut rows = Rows(Vec::from_iter((0..500).map(generate_vector)));
+    // The lists do not propose a distant row, which stands for one that they miss.
+    rows.0[499].iter_mut().for_each(|value| *value += 3.0);
+    let index = PartitionIndex::new(rows.0[0].len(), Metric::L2);
+    let context = UpdateContext {
+        vectors: &rows,
+        thread_pool: None,
+    };
+    index.insert(&Vec::from_iter((0..500).map(Slot)), context);
+    let query = IndexQuery {
+        vector: &rows.0[0],
+        k: 1,
+        allowed_slots: None,
+        match_fraction: 1.0,
+    };
+    for rounded_query in [None, Some(&rows.0[499][..])] {
+        let mut reranker = SubmittedSlots {
+            rounded_query,
+            slots: Vec::new(),
+        };
+        index.search(&query, &mut FixedWork(1.0), &mut reranker);
+        assert_eq!(reranker.slots.contains(&Slot(499)), rounded_query.is_some());
     }
 }

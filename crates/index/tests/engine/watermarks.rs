@@ -9,13 +9,9 @@ use tidegate_index::{EngineOptions, Lag, ReadTarget, ViewRefusal};
 
 use crate::fixture::*;
 
-test_each_kind!(
-    a_covered_row_is_found_throughout_its_handover,
-    a_replacement_takes_over_without_an_outage
-);
-
-fn a_covered_row_is_found_throughout_its_handover(kind: IndexKind) {
-    let mut fixture = Fixture::new(kind, Metric::Cosine);
+#[test]
+fn a_covered_row_is_found_throughout_its_handover() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
     fixture.engine.set_indexing_delay(ENDLESS_DELAY);
     let rows = generate_rows(0..10_000);
     let timestamps: Vec<_> = rows
@@ -168,14 +164,15 @@ fn slot_reuse_resumes_after_calibration() {
     });
 }
 
-fn a_replacement_takes_over_without_an_outage(kind: IndexKind) {
+#[test]
+fn a_replacement_takes_over_without_an_outage() {
     let mut fixture = Fixture::new(IndexKind::Graph, Metric::Cosine);
     let mut rows = generate_rows(0..6_000);
     fixture.load(&rows);
     fixture.wait_until_indexed();
     let old_view = fixture.open_view();
     let old_vector = rows[0].vector.clone();
-    fixture.apply(Operation::SetIndexKind(Some(kind)));
+    fixture.apply(Operation::SetIndexKind(Some(IndexKind::default())));
     let mut overwritten_rows = rows.iter_mut().take(1_000);
     wait_until("the replacement serves", || {
         if let Some(row) = overwritten_rows.next() {
@@ -193,7 +190,7 @@ fn a_replacement_takes_over_without_an_outage(kind: IndexKind) {
     });
     let status = fixture.engine.get_status();
     assert!(
-        status.indexes[0].name == kind.as_str() && status.inserted_rows > 11_000,
+        status.indexes[0].name == IndexKind::default().as_str() && status.inserted_rows > 11_000,
         "{status:?}"
     );
     fixture.assert_rows_are_found(&rows);
@@ -315,10 +312,7 @@ fn a_lagging_index_of_a_restored_collection_is_not_paired_with_the_replaced_rows
     let staging_name = &format_staging_name(Default::default(), 0);
     let vector = generate_vector(7);
     let commands = [
-        Operation::CreateCollection(CollectionSettings {
-            dimension: DIMENSION,
-            metric: Metric::Cosine,
-        }),
+        Operation::CreateCollection(CollectionSettings::new(DIMENSION, Metric::Cosine)),
         Operation::Write(Write {
             upserts: [Upsert::new("7", &vector, "{}")].into(),
             ..Write::default()

@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
+use half::f16;
 
 use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query};
 use crate::AtomicLine;
@@ -11,6 +12,7 @@ use crate::int8::CodeLine;
 pub(crate) fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
         && is_x86_feature_detected!("fma")
+        && is_x86_feature_detected!("f16c")
         && is_x86_feature_detected!("bmi1")
         && is_x86_feature_detected!("popcnt")
 }
@@ -18,7 +20,7 @@ pub(crate) fn is_supported() -> bool {
 /// Enables the features that `is_supported` checks on each function.
 macro_rules! with_features {
     ($($function:item)*) => {$(
-        #[target_feature(enable = "avx2,fma,bmi1,popcnt")]
+        #[target_feature(enable = "avx2,fma,f16c,bmi1,popcnt")]
         $function
     )*};
 }
@@ -100,8 +102,8 @@ pub(crate) struct Vector([__m256; 2]);
 
 impl Lanes for Vector {
     type Sums = Sums;
-    type PairSums = Sums;
-    type SignSums = super::avx2_signs::SignSums;
+    type PairSums = super::avx2_tables::TableSums<2>;
+    type SignSums = super::avx2_tables::TableSums<1>;
 
     intrinsic_methods! {
         fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
@@ -109,6 +111,10 @@ impl Lanes for Vector {
         fn convert_i32(values: [i32; LANE_COUNT]) -> Self {
             let values: [__m256i; 2] = cast(values);
             Self(map_halves!(|half| _mm256_cvtepi32_ps(values[half])))
+        }
+        fn convert_f16(values: [f16; LANE_COUNT]) -> Self {
+            let values: [__m128i; 2] = cast(values);
+            Self(map_halves!(|half| _mm256_cvtph_ps(values[half])))
         }
         fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
             let words: [__m256i; 2] = line.load_as();
@@ -147,6 +153,16 @@ impl Lanes for Vector {
                 _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LT_OQ>(self.0[half], limit.0[half])) as u8
             }))
         }
+        fn has_lane_below(self, limit: Self) -> bool {
+            let [low, high] = map_halves!(|half| _mm256_cmp_ps::<_CMP_LT_OQ>(self.0[half], limit.0[half]));
+            _mm256_movemask_ps(_mm256_or_ps(low, high)) != 0
+        }
+        fn count_below(self, limit: Self, counts: [u32; LANE_COUNT]) -> [u32; LANE_COUNT] {
+            let counts: [__m256i; 2] = cast(counts);
+            cast(map_halves!(|half| {
+                _mm256_sub_epi32(counts[half], cast(_mm256_cmp_ps::<_CMP_LT_OQ>(self.0[half], limit.0[half])))
+            }))
+        }
         fn compress(values: [u32; LANE_COUNT], mask: u16, output: &mut [u32; LANE_COUNT]) {
             let (values, masks): ([__m256i; 2], _) = (cast(values), mask.to_le_bytes());
             let [low, high]: [[u32; 8]; 2] = cast(map_halves!(|half| {
@@ -159,6 +175,7 @@ impl Lanes for Vector {
     }
 }
 
+/// For 4-bit codes.
 #[derive(Clone, Copy)]
 pub(crate) struct Sums([__m256i; 2]);
 
@@ -169,6 +186,7 @@ impl CodeSums for Sums {
         fn create_zero() -> Self { Self([_mm256_setzero_si256(); 2]) }
 
         fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
+            assert_eq!(BITS, 4, "narrower codes use tables");
             let mask = _mm256_set1_epi8((1 << BITS) - 1);
             // The products of 32 dimensions sum to at most 16 * 15 * 127, which fits in 16 bits.
             let mut pairs = [_mm256_setzero_si256(); 2];

@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
+use half::f16;
 
 use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query};
 use crate::AtomicLine;
@@ -65,6 +66,10 @@ impl Lanes for Vector {
         fn load(values: [f32; LANE_COUNT]) -> Self { Self(cast(values)) }
         fn splat(value: f32) -> Self { Self(_mm512_set1_ps(value)) }
         fn convert_i32(values: [i32; LANE_COUNT]) -> Self { Self(_mm512_cvtepi32_ps(cast(values))) }
+        fn convert_f16(values: [f16; LANE_COUNT]) -> Self { Self(_mm512_cvtph_ps(cast(values))) }
+        fn convert_i8(values: [i8; LANE_COUNT]) -> Self {
+            Self(_mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(cast(values))))
+        }
         fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
             let words = line.load_as();
             let high = _mm512_and_si512(words, _mm512_set1_epi32(-1 << 16));
@@ -95,6 +100,10 @@ impl Lanes for Vector {
         }
         fn compare_below(self, limit: Self) -> u16 {
             _mm512_cmp_ps_mask::<_CMP_LT_OQ>(self.0, limit.0)
+        }
+        fn count_below(self, limit: Self, counts: [u32; LANE_COUNT]) -> [u32; LANE_COUNT] {
+            let counts = cast(counts);
+            cast(_mm512_mask_add_epi32(counts, self.compare_below(limit), counts, _mm512_set1_epi32(1)))
         }
         fn compress(values: [u32; LANE_COUNT], mask: u16, output: &mut [u32; LANE_COUNT]) {
             // Merging into the source avoids a false dependency of the zeroing form on AMD CPUs.

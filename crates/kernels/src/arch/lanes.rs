@@ -2,6 +2,8 @@
 //!
 //! An implementation may execute its instructions unconditionally, so only [`vectorize`] names one.
 
+use half::f16;
+
 use crate::AtomicLine;
 
 /// The number of float32 lanes, which is also the number of rows in a block.
@@ -18,6 +20,7 @@ pub(crate) trait Lanes: Copy {
     fn load(values: [f32; LANE_COUNT]) -> Self;
     fn splat(value: f32) -> Self;
     fn convert_i32(values: [i32; LANE_COUNT]) -> Self;
+    fn convert_f16(values: [f16; LANE_COUNT]) -> Self;
     /// Returns the bfloat16 values in the high and in the low halves of the words.
     fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self);
     fn to_array(self) -> [f32; LANE_COUNT];
@@ -40,6 +43,30 @@ pub(crate) trait Lanes: Copy {
     fn compare_below(self, limit: Self) -> u16;
     /// Writes the values selected by `mask` to the start of `output`, and anything to the rest.
     fn compress(values: [u32; LANE_COUNT], mask: u16, output: &mut [u32; LANE_COUNT]);
+
+    #[inline(always)]
+    fn has_lane_below(self, limit: Self) -> bool {
+        self.compare_below(limit) != 0
+    }
+
+    /// Adds 1 to each of `counts` whose lane is below `limit`.
+    #[inline(always)]
+    fn count_below(self, limit: Self, mut counts: [u32; LANE_COUNT]) -> [u32; LANE_COUNT] {
+        let (values, limits) = (self.to_array(), limit.to_array());
+        for lane in 0..LANE_COUNT {
+            counts[lane] += u32::from(values[lane] < limits[lane]);
+        }
+        counts
+    }
+
+    #[inline(always)]
+    fn convert_i8(values: [i8; LANE_COUNT]) -> Self {
+        let mut integers = [0; LANE_COUNT];
+        for lane in 0..LANE_COUNT {
+            integers[lane] = i32::from(values[lane]);
+        }
+        Self::convert_i32(integers)
+    }
 
     #[inline(always)]
     fn reduce_sum(self) -> f32 {
@@ -90,7 +117,7 @@ pub(crate) trait CodeSums: Copy {
 
     fn create_zero() -> Self;
 
-    /// Adds 32 dimensions. Each line holds a word for each row, and bits `field * BITS..` of byte `j`
+    /// Adds 32 dimensions. Each line [holds](crate::code_layout) a word for each row, and bits `field * BITS..` of byte `j`
     /// of a word are an unsigned code, which is multiplied by `query[line * 8 / BITS + field][j]`.
     fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &Self::Query);
 
@@ -150,7 +177,7 @@ mod tests {
 
     use super::*;
     use crate::residual::vectorize_for_width;
-    use crate::{CodeWidth, InstructionSet};
+    use crate::{CodeFormat, CodeWidth, InstructionSet};
 
     #[inline(always)]
     fn sum_with<S: CodeSums, const BITS: usize>(
@@ -190,18 +217,41 @@ mod tests {
         for _ in 0..100 {
             let query =
                 Vec::from_iter((0..dimension).map(|_| rng.random_range(-127..=127) / step * step));
-            (lines.iter()).for_each(|line| line.store(rng.random::<[u32; LANE_COUNT]>()));
+            lines
+                .iter()
+                .for_each(|line| line.store(rng.random::<[u32; LANE_COUNT]>()));
             let sums = vectorize_for_width!(set, width, sum_codes(&lines, &query));
             errors.extend((0..LANE_COUNT).map(|lane| {
+                let words =
+                    Vec::from_iter(CodeFormat::new(dimension, width).read_codes(&lines, lane));
                 let products = query.iter().enumerate().map(|(index, &value)| {
                     let shift = index % 4 * 8 + index / 4 * bits % 8;
-                    let code = lines[index * bits / 32].get_word(lane) >> shift & ((1 << bits) - 1);
+                    let code = words[index * bits / 32] >> shift & ((1 << bits) - 1);
                     code as i32 * i32::from(value)
                 });
                 (sums[lane] - products.sum::<i32>()) as f32
             }));
         }
         errors
+    }
+
+    #[test]
+    fn the_longest_codes_do_not_overflow_their_sums() {
+        const DIMENSION: usize = tidegate_core::limits::MAX_DIMENSION;
+        let lines: Vec<AtomicLine> = bytemuck::zeroed_vec(DIMENSION / 32);
+        lines
+            .iter()
+            .for_each(|line| line.store([u32::MAX; LANE_COUNT]));
+        for set in InstructionSet::list_supported() {
+            for value in [-127, 127] {
+                let sums = vectorize!(set, sum_codes::<1>(&lines, &[value; DIMENSION]));
+                let ratios = sums.map(|sum| sum as f32 / (f32::from(value) * DIMENSION as f32));
+                assert!(
+                    ratios.iter().all(|ratio| (ratio - 1.0).abs() < 0.01),
+                    "{set:?}: {ratios:?}"
+                );
+            }
+        }
     }
 
     #[test]

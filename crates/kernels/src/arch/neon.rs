@@ -6,6 +6,7 @@ use bytemuck::cast;
 
 use super::lanes::{CodeSums, LANE_COUNT, QueryGroup, intrinsic_methods, use_plain_query};
 use crate::AtomicLine;
+use crate::code_layout::{TRANSPOSED_POSITIONS, is_transposed};
 use crate::int8::CodeLine;
 
 #[target_feature(enable = "neon")]
@@ -44,13 +45,19 @@ impl CodeSums for Sums {
         fn create_zero() -> Self { Self([vdupq_n_s32(0); 4]) }
 
         fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
+            let positions: [uint8x16_t; 4] = cast(TRANSPOSED_POSITIONS);
             let mask = vdupq_n_u8((1 << BITS) - 1);
             for (quarter, sums) in self.0.iter_mut().enumerate() {
                 // The products of 32 dimensions sum to at most 16 * 15 * 127, which fits in 16 bits.
                 let (mut low, mut high) = (vdupq_n_s16(0), vdupq_n_s16(0));
                 for (index, &values) in query.iter().enumerate() {
-                    let words: [uint8x16_t; 4] = lines[index * BITS / 8].load_as();
-                    let shifted = vshlq_u8(words[quarter], vdupq_n_s8(-((index * BITS % 8) as i8)));
+                    let bytes: [uint8x16_t; 4] = lines[index * BITS / 8].load_as();
+                    let words = if is_transposed(BITS) {
+                        vqtbl4q_u8(uint8x16x4_t(bytes[0], bytes[1], bytes[2], bytes[3]), positions[quarter])
+                    } else {
+                        bytes[quarter]
+                    };
+                    let shifted = vshlq_u8(words, vdupq_n_s8(-((index * BITS % 8) as i8)));
                     let codes = vreinterpretq_s8_u8(vandq_u8(shifted, mask));
                     let values = vreinterpretq_s8_s32(vdupq_n_s32(cast(values)));
                     low = vmlal_s8(low, vget_low_s8(codes), vget_low_s8(values));

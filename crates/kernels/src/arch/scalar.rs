@@ -3,8 +3,12 @@
 use std::array::from_fn;
 use std::marker::PhantomData;
 
+use half::f16;
+use half::slice::HalfFloatSliceExt;
+
 use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, use_plain_query};
 use crate::AtomicLine;
+use crate::code_layout::{TRANSPOSED_POSITIONS, is_transposed};
 use crate::int8::{CodeLine, round_to_integer};
 
 #[inline]
@@ -58,6 +62,13 @@ impl<S: CodeSums> Lanes for Vector<S> {
     #[inline]
     fn convert_i32(values: [i32; LANE_COUNT]) -> Self {
         Self::from_fn(|lane| values[lane] as f32)
+    }
+    #[inline]
+    fn convert_f16(values: [f16; LANE_COUNT]) -> Self {
+        // On AArch64, this uses NEON's `fcvtl`.
+        let mut lanes = [0.0; LANE_COUNT];
+        values.convert_to_f32_slice(&mut lanes);
+        Self::load(lanes)
     }
     #[inline]
     fn split_bfloat16_pairs(line: &AtomicLine) -> (Self, Self) {
@@ -138,11 +149,15 @@ impl CodeSums for Sums {
     #[inline]
     fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &QueryGroup) {
         for (index, values) in query.iter().enumerate() {
-            let words: [u32; LANE_COUNT] = lines[index * BITS / 8].load_as();
+            let bytes: [u8; 64] = lines[index * BITS / 8].load_as();
             for (byte, &value) in values.iter().enumerate() {
-                for (sum, word) in self.0.iter_mut().zip(words) {
-                    let code = word >> (byte * 8 + index * BITS % 8) & ((1 << BITS) - 1);
-                    *sum += code as i32 * i32::from(value);
+                for (lane, sum) in self.0.iter_mut().enumerate() {
+                    let position = match is_transposed(BITS) {
+                        true => TRANSPOSED_POSITIONS[lane][byte].into(),
+                        false => 4 * lane + byte,
+                    };
+                    let code = bytes[position] >> (index * BITS % 8) & ((1 << BITS) - 1);
+                    *sum += i32::from(code) * i32::from(value);
                 }
             }
         }

@@ -3,6 +3,8 @@
 use std::alloc::{self, Layout};
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytemuck::Zeroable;
 use memmap2::MmapMut;
@@ -20,6 +22,31 @@ pub struct AlignedBuffer<T> {
     length: usize,
     /// Owns the memory if it is mapped; otherwise the global allocator does.
     mapping: Option<Box<MmapMut>>,
+    _advice_permit: Option<AdvicePermit>,
+}
+
+/// The right to split a mapping by advice, which adds two memory areas.
+///
+/// Linux merges adjacent mappings, and allows a process `vm.max_map_count` areas. Advice may take half.
+struct AdvicePermit;
+
+static FREE_PERMIT_COUNT: LazyLock<AtomicUsize> = LazyLock::new(|| {
+    let text = std::fs::read_to_string("/proc/sys/vm/max_map_count").unwrap_or_default();
+    AtomicUsize::new(text.trim().parse().unwrap_or(65_530) / 4)
+});
+
+impl AdvicePermit {
+    fn try_acquire() -> Option<Self> {
+        let take_one = |count: usize| count.checked_sub(1);
+        let result = FREE_PERMIT_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_one);
+        result.ok().map(|_| Self)
+    }
+}
+
+impl Drop for AdvicePermit {
+    fn drop(&mut self) {
+        FREE_PERMIT_COUNT.fetch_add(1, Ordering::Relaxed);
+    }
 }
 
 // SAFETY: the buffer owns its elements, like a `Box<[T]>`.
@@ -32,12 +59,15 @@ impl<T: Zeroable> AlignedBuffer<T> {
     pub fn new(length: usize) -> Self {
         const { assert!(align_of::<T>() <= CACHE_LINE_BYTES) };
         let layout = Self::get_layout(length);
+        let permit = (layout.size() >= HUGE_PAGE_BYTES)
+            .then(AdvicePermit::try_acquire)
+            .flatten();
         let (pointer, mapping) = if layout.size() < MIN_MAPPED_BYTES {
             // SAFETY: `get_layout` never returns a zero size.
             (unsafe { alloc::alloc_zeroed(layout) }, None)
         } else {
-            let (mut mapping, offset) =
-                map_zeroed(layout.size()).unwrap_or_else(|_| alloc::handle_alloc_error(layout));
+            let (mut mapping, offset) = map_zeroed(layout.size(), permit.is_some())
+                .unwrap_or_else(|_| alloc::handle_alloc_error(layout));
             (mapping[offset..].as_mut_ptr(), Some(Box::new(mapping)))
         };
         let pointer =
@@ -46,16 +76,14 @@ impl<T: Zeroable> AlignedBuffer<T> {
             pointer,
             length,
             mapping,
+            _advice_permit: permit,
         }
     }
 }
 
 /// Returns a mapping with `size_bytes` from the returned offset on.
-///
-/// Linux allows a process 65,530 memory areas by default. It merges adjacent mappings, but advice
-/// splits them, so only a buffer that can hold a huge page gets any.
-fn map_zeroed(size_bytes: usize) -> std::io::Result<(MmapMut, usize)> {
-    if size_bytes < HUGE_PAGE_BYTES {
+fn map_zeroed(size_bytes: usize, uses_huge_pages: bool) -> std::io::Result<(MmapMut, usize)> {
+    if !uses_huge_pages {
         return Ok((MmapMut::map_anon(size_bytes)?, 0));
     }
     let mapping = MmapMut::map_anon(size_bytes + HUGE_PAGE_BYTES)?;
@@ -149,12 +177,26 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    fn medium_buffers_share_memory_areas() {
+    fn buffers_share_memory_areas() {
         let buffers: Vec<_> = (0..2_000)
             .map(|_| AlignedBuffer::<u8>::new(MIN_MAPPED_BYTES))
             .collect();
         let areas = std::fs::read_to_string("/proc/self/maps").unwrap();
         let area_count = areas.lines().count();
         assert!(area_count < buffers.len() / 2, "{area_count} memory areas");
+
+        // No page is touched. With advice for each, these would exceed the default limit.
+        let _buffers =
+            Vec::from_iter((0..40_000).map(|_| AlignedBuffer::<u8>::new(HUGE_PAGE_BYTES)));
+        let areas = std::fs::read_to_string("/proc/self/maps").unwrap();
+        let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count").unwrap();
+        let (area_count, limit) = (
+            areas.lines().count(),
+            limit.trim().parse::<usize>().unwrap(),
+        );
+        assert!(
+            area_count < limit / 5 * 3,
+            "{area_count} of {limit} memory areas"
+        );
     }
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::ptr;
 
 /// For each size class in this range, mimalloc gives every thread a page of 512 KiB or 4 MiB, which
-/// huge pages make resident and an idle thread keeps. See `journal/memory.md`.
+/// huge pages make resident and an idle thread keeps. See `journal/decisions/rows/memory.md`.
 const SYSTEM_SIZES: RangeInclusive<usize> = (10 << 10) + 1..=512 << 10;
 
 /// Takes blocks of 10 to 512 KiB from the system allocator, and all others from `A`.

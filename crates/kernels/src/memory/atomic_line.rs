@@ -60,6 +60,14 @@ impl AtomicLine {
         super::prefetch_line(std::ptr::from_ref(self).cast());
     }
 
+    /// Returns the bytes of quarter `index % 4` of the line, as [`Self::load_as`] does.
+    #[inline(always)]
+    pub(crate) fn load_quarter(&self, index: usize) -> [i8; LANE_COUNT] {
+        let quarters = std::ptr::from_ref(self).cast::<[i8; LANE_COUNT]>();
+        // SAFETY: as in `load_as`, and the quarter is within the line.
+        unsafe { quarters.add(index % 4).read() }
+    }
+
     /// Returns all words as a 64-byte value. Each word is either its old or its new value when
     /// another thread replaces it.
     #[inline(always)]

@@ -45,6 +45,34 @@ pub fn prefetch_pages(address: *const u8, size_bytes: usize) {
     offsets.for_each(|offset| prefetch_line(address.wrapping_add(offset)));
 }
 
+/// Returns `rows`, and prefetches the `row_bytes` of those that follow: first by `start_pages`, which
+/// should call [`prefetch_pages`] for each row of a batch, and later by `start_lines`.
+#[inline]
+pub fn prefetch_ahead<T: Copy>(
+    rows: &[T],
+    row_bytes: usize,
+    start_pages: impl Fn(&[T]),
+    start_lines: impl Fn(T),
+) -> impl Iterator<Item = T> {
+    /// Each row misses the TLB, so this many must overlap their page walks.
+    const BATCH_LENGTH: usize = 32;
+    /// More bytes than this ahead of the arithmetic would only keep it waiting.
+    const MAX_PREFETCHED_BYTES: usize = 8 << 10;
+    let distance = (MAX_PREFETCHED_BYTES / row_bytes).clamp(2, BATCH_LENGTH);
+    let prefetch = move |index: usize| {
+        let upcoming = rows.get(index..).unwrap_or_default();
+        if distance < BATCH_LENGTH && index.is_multiple_of(BATCH_LENGTH) {
+            start_pages(&upcoming[..upcoming.len().min(BATCH_LENGTH)]);
+        }
+        upcoming.first().inspect(|&&row| start_lines(row));
+    };
+    (0..distance.min(rows.len())).for_each(&prefetch);
+    rows.iter().enumerate().map(move |(index, &row)| {
+        prefetch(index + distance);
+        row
+    })
+}
+
 #[inline(always)]
 pub(crate) fn prefetch_line(address: *const u8) {
     #[cfg(target_arch = "x86_64")]

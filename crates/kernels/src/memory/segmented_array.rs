@@ -1,12 +1,12 @@
 //! An array of fixed-length rows that grows without moving them.
 
 use std::marker::PhantomData;
-use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytemuck::Zeroable;
 
-use super::{AlignedBuffer, prefetch};
+use super::{AlignedBuffer, AtomicLine, prefetch};
 
 /// Segment `i` has `2^i` rows. These are enough for every `u32` row index.
 const SEGMENT_COUNT: usize = u32::BITS as usize + 1;
@@ -78,7 +78,7 @@ impl<T: Zeroable> SegmentedArray<T> {
             .fetch_max(row_count, Ordering::Release);
     }
 
-    /// Returns the largest `row_count` that was reserved.
+    /// Returns the number of reserved rows.
     #[inline]
     pub fn get_row_count(&self) -> usize {
         self.reserved_row_count.load(Ordering::Acquire)
@@ -175,6 +175,25 @@ impl<T: Zeroable> SegmentedArray<T> {
         }
     }
 }
+
+/// Defines `truncate_rows` for elements that consist of atomic integers.
+macro_rules! define_truncation {
+    ($($element:ty),*) => {$(
+        impl SegmentedArray<$element> {
+            /// Returns the memory of the rows from `row_count` on to the operating system. They stay
+            /// accessible, and any of their elements may become zero.
+            pub fn truncate_rows(&self, row_count: usize) {
+                let old_count = self.reserved_row_count.fetch_min(row_count, Ordering::AcqRel);
+                if row_count < old_count {
+                    // SAFETY: to atomic integers, discarding is like a store of zero by another thread.
+                    unsafe { self.discard_rows(row_count..get_segment_end(old_count - 1)) };
+                }
+            }
+        }
+    )*};
+}
+
+define_truncation!(AtomicU32, AtomicU64, AtomicLine);
 
 #[cold]
 fn panic_on_unreserved_row(index: usize) -> ! {

@@ -2,7 +2,7 @@
 //!
 //! mimalloc links its free blocks, and goes through a whole page of them before it reuses one.
 //! Searches evict those from the CPU's caches, so each allocation would wait for a load. The stacks
-//! here are arrays, and their top blocks were used last. See `journal/batched-requests.md`.
+//! here are arrays, and their top blocks were used last. See `journal/decisions/serving/batched-requests.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -92,8 +92,17 @@ unsafe impl GlobalAlloc for CachedMiMalloc {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: guaranteed by the caller.
-        unsafe { MiMalloc.alloc_zeroed(find_class(layout).map_or(layout, get_class_layout)) }
+        // SAFETY: the caller guarantees that `layout` is valid, and a new block has its size.
+        unsafe {
+            if find_class(layout).is_none() {
+                return MiMalloc.alloc_zeroed(layout);
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
     }
 
     #[inline]

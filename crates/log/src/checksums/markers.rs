@@ -2,6 +2,18 @@
 //!
 //! Each marker is an empty file beside the row checkpoint. It needs no free block, cannot be torn,
 //! and goes wherever the rows are moved.
+//!
+//! | File `checksum-*` | Ends when |
+//! |---|---|
+//! | `divergent` | The node is rebuilt, or after a restart a majority with another voter in it shares a later checksum. |
+//! | `disputed` | The other replica or a majority shares a later checksum, or that replica is emptied or removed. |
+//! | `unverified` | A majority of the other voters, or all voters, share the node's checksum. |
+//! | `uncompared` | A majority shares its checksum, or every other voter has been compared or needs a state transfer. |
+//! | `copied` | The next state transfer replaces it. |
+//! | `load-mismatch` | A majority with another voter in it shares its checksum, or the rows are replaced. |
+//!
+//! Unverified rows count toward no majority against another replica, unless that replica has
+//! `divergent` or `load-mismatch`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -18,8 +30,8 @@ const FILE_NAME_PREFIX: &str = "checksum-";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Dispute {
     pub(super) since: Timestamp,
-    /// The [`super::Checksums::get_empty_start_id`] in the opponent's last report that differed.
-    /// Reports have none before cluster version 3.
+    /// The [`super::Checksums::get_empty_start_id`] in the mismatched peer's last report that differed.
+    /// A marker from before cluster version 3 has none.
     pub(super) empty_start_id: Option<u64>,
 }
 
@@ -31,6 +43,10 @@ pub(super) struct Markers {
     pub(super) disputes: BTreeMap<ReplicaId, Dispute>,
     /// The rows are a copy of a peer's, and would repeat its faults in a comparison.
     pub(super) is_unverified: bool,
+    /// The rows are from before cluster version 3, and a dispute about them may have been forgotten.
+    pub(super) is_uncompared: bool,
+    /// The stored results of `request_id`s through this timestamp are a copy of a peer's.
+    pub(super) copied_through: Option<Timestamp>,
     /// A start loaded other rows than its checkpoint was written from.
     pub(super) has_load_mismatch: bool,
 }
@@ -38,7 +54,7 @@ pub(super) struct Markers {
 impl Markers {
     pub(super) fn get_state(&self) -> ChecksumState {
         if self.divergent_since.is_some() || self.has_load_mismatch {
-            ChecksumState::Divergent
+            ChecksumState::ChecksumMismatch
         } else if self.disputes.is_empty() {
             ChecksumState::Consistent
         } else {
@@ -81,7 +97,9 @@ impl Markers {
                 };
                 self.disputes.insert(replica.parse().ok()?, dispute);
             }
+            ["copied", through] => self.copied_through = Some(parse_timestamp(through)?),
             ["unverified"] => self.is_unverified = true,
+            ["uncompared"] => self.is_uncompared = true,
             ["load", "mismatch"] => self.has_load_mismatch = true,
             _ => return None,
         }
@@ -89,13 +107,22 @@ impl Markers {
     }
 
     fn format_names(&self) -> BTreeSet<String> {
-        (self.disputes.iter())
+        self.disputes
+            .iter()
             .map(|(replica, dispute)| match dispute.empty_start_id {
                 Some(start_id) => format!("disputed-{replica}-{}-{start_id}", dispute.since.0),
                 None => format!("disputed-{replica}-{}", dispute.since.0),
             })
-            .chain((self.divergent_since).map(|since| format!("divergent-{}", since.0)))
+            .chain(
+                self.divergent_since
+                    .map(|since| format!("divergent-{}", since.0)),
+            )
+            .chain(
+                self.copied_through
+                    .map(|through| format!("copied-{}", through.0)),
+            )
             .chain(self.is_unverified.then(|| "unverified".into()))
+            .chain(self.is_uncompared.then(|| "uncompared".into()))
             .chain(self.has_load_mismatch.then(|| "load-mismatch".into()))
             .map(|suffix| format!("{FILE_NAME_PREFIX}{suffix}"))
             .collect()

@@ -65,6 +65,14 @@ impl Votes<'_> {
         samples.any(|sample| self.find_majority(sample.timestamp).is_some())
     }
 
+    /// Returns whether `replica` has a checksum at the timestamp of any of `own_samples`.
+    pub(super) fn is_comparable(&self, replica: ReplicaId, own_samples: &[ChecksumSample]) -> bool {
+        let mut votes = own_samples
+            .iter()
+            .flat_map(|own| self.iter_checksums(own.timestamp));
+        votes.any(|(voter, _)| voter == replica)
+    }
+
     /// Updates `markers` from `own_samples`, which are ordered newest first. A newer sample
     /// overrides the older ones, because writes can have replaced the rows that differed. A voter
     /// without a sample changes nothing.
@@ -78,18 +86,26 @@ impl Votes<'_> {
             let timestamp = own.timestamp;
             // Unverified copies count against rows that other evidence already shows to be damaged.
             let is_damaged = markers.has_load_mismatch
-                || (markers.divergent_since).is_some_and(|since| since <= timestamp);
-            let opposing_majority = (self.find_majority(timestamp))
+                || markers
+                    .divergent_since
+                    .is_some_and(|since| since <= timestamp);
+            let opposing_majority = self
+                .find_majority(timestamp)
                 .filter(|&majority| is_damaged && majority != own.checksum);
             match self.find_verified_majority(timestamp).or(opposing_majority) {
                 Some(majority) if majority == own.checksum => {
                     // A sole voter always agrees with itself.
                     let checksums = self.iter_checksums(timestamp);
                     let is_shared = checksums.filter(|&(_, other)| other == majority).count() > 1;
-                    (markers.divergent_since).take_if(|since| is_shared && *since <= timestamp);
+                    markers
+                        .divergent_since
+                        .take_if(|since| is_shared && *since <= timestamp);
                     markers.has_load_mismatch &= !is_shared;
-                    (markers.disputes).retain(|_, dispute| dispute.since > timestamp);
+                    markers
+                        .disputes
+                        .retain(|_, dispute| dispute.since > timestamp);
                     markers.is_unverified = false;
+                    markers.is_uncompared = false;
                     differences = Differences::default();
                 }
                 Some(majority) => {
@@ -138,8 +154,9 @@ mod tests {
     ) -> ChecksumState {
         let parse_samples = |text: &&str| {
             let values = text.bytes().enumerate().rev();
-            let samples =
-                (values.filter(|&(_, value)| value != b'-')).map(|(index, value)| ChecksumSample {
+            let samples = values
+                .filter(|&(_, value)| value != b'-')
+                .map(|(index, value)| ChecksumSample {
                     timestamp: Timestamp(index as u64),
                     checksum: Checksum {
                         rows: value.to_ascii_lowercase().into(),
@@ -172,8 +189,8 @@ mod tests {
             (["ab", "ax", "ab"], Consistent),
             (["xb", "ab", "ab"], Consistent),
             (["a-", "-b", "-b"], Consistent),
-            (["ax", "ab", "ab"], Divergent),
-            (["xy", "ab", "a-"], Divergent),
+            (["ax", "ab", "ab"], ChecksumMismatch),
+            (["xy", "ab", "a-"], ChecksumMismatch),
             (["ax", "ab", "--"], Disputed),
             (["ax", "ay", "az"], Disputed),
             (["xx", "a-", "-a"], Disputed),
@@ -184,7 +201,10 @@ mod tests {
         assert_eq!(compare(&[&[0, 1, 2, 3]], &["x", "a", "a", "-"]), Disputed);
         let joint_sets: [&[_]; 2] = [&[0, 1, 2], &[0, 1, 3]];
         assert_eq!(compare(&joint_sets, &["x", "a", "a", "-"]), Disputed);
-        assert_eq!(compare(&joint_sets, &["x", "a", "a", "a"]), Divergent);
+        assert_eq!(
+            compare(&joint_sets, &["x", "a", "a", "a"]),
+            ChecksumMismatch
+        );
     }
 
     #[test]
@@ -196,9 +216,9 @@ mod tests {
             (["a", "a", "a"], Disputed),
             (["axx", "---", "--X"], Disputed),
             (["axc", "--c", "---"], Consistent),
-            (["aaax", "aaab", "aaab"], Divergent),
-            (["aaa", "aaab", "aaab"], Divergent),
-            (["----x", "----X", "-----"], Divergent),
+            (["aaax", "aaab", "aaab"], ChecksumMismatch),
+            (["aaa", "aaab", "aaab"], ChecksumMismatch),
+            (["----x", "----X", "-----"], ChecksumMismatch),
             (["----c", "----c", "-----"], Consistent),
         ] {
             let state = update_state(&mut markers, &[&[0, 1, 2]], &replicas);
@@ -210,7 +230,10 @@ mod tests {
     fn a_sole_voter_does_not_end_its_own_divergence() {
         let mut markers = Markers::default();
         update_state(&mut markers, &[&[0, 1, 2]], &["x", "a", "a"]);
-        assert_eq!(update_state(&mut markers, &[&[0]], &["-x"]), Divergent);
+        assert_eq!(
+            update_state(&mut markers, &[&[0]], &["-x"]),
+            ChecksumMismatch
+        );
     }
 
     #[test]
@@ -219,17 +242,20 @@ mod tests {
             has_load_mismatch: true,
             ..Markers::default()
         };
-        assert_eq!(update_state(&mut markers, &[&[0]], &["x"]), Divergent);
+        assert_eq!(
+            update_state(&mut markers, &[&[0]], &["x"]),
+            ChecksumMismatch
+        );
     }
 
     #[test]
     fn a_load_mismatch_proves_divergence_only_with_an_opposing_majority() {
-        // The mismatch alone makes the state `Divergent`, but only a proof starts a rebuild.
-        for (replicas, expected, is_proven, expected_opponents) in [
-            (["x", "a", "A"], Divergent, true, vec![]),
-            (["x", "a", "-"], Divergent, false, vec![1]),
-            (["x", "X", "a"], Divergent, false, vec![2]),
-            (["a", "A", "-"], Divergent, false, vec![]),
+        // The mismatch alone makes the state `ChecksumMismatch`, but only a proof starts a rebuild.
+        for (replicas, expected, is_proven, expected_mismatched_peers) in [
+            (["x", "a", "A"], ChecksumMismatch, true, vec![]),
+            (["x", "a", "-"], ChecksumMismatch, false, vec![1]),
+            (["x", "X", "a"], ChecksumMismatch, false, vec![2]),
+            (["a", "A", "-"], ChecksumMismatch, false, vec![]),
             (["a", "a", "-"], Consistent, false, vec![]),
             (["ax", "ab", "-B"], Disputed, false, vec![1, 2]),
         ] {
@@ -240,8 +266,8 @@ mod tests {
             let state = update_state(&mut markers, &[&[0, 1, 2]], &replicas);
             assert_eq!(state, expected, "{replicas:?}");
             assert_eq!(markers.divergent_since.is_some(), is_proven, "{replicas:?}");
-            let opponents = Vec::from_iter(markers.disputes.into_keys());
-            assert_eq!(opponents, expected_opponents, "{replicas:?}");
+            let mismatched_peers = Vec::from_iter(markers.disputes.into_keys());
+            assert_eq!(mismatched_peers, expected_mismatched_peers, "{replicas:?}");
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidegate_core::{ClusterVersion, Error, Result};
+use tidegate_core::{Error, Result};
 
 use crate::ReplicatedLog;
 use crate::config::ReplicaId;
@@ -20,19 +20,15 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 impl ReplicatedLog {
     /// Returns the stored size of the rows with `ids` on the leader, since this node may lack them,
-    /// or `UNAVAILABLE` at `deadline`. Below cluster version 3, it measures this node's rows.
+    /// or `UNAVAILABLE` at `deadline`.
     pub async fn measure_rows(
         &self,
         collection: &str,
         ids: &[&str],
         deadline: Instant,
     ) -> Result<usize> {
-        if ids.is_empty() || self.get_cluster_version() < ClusterVersion::V3 {
-            return Ok(self
-                .context
-                .store
-                .pin_latest()
-                .measure_rows(collection, ids));
+        if ids.is_empty() {
+            return Ok(0);
         }
         let request = Request::MeasureRows {
             collection: collection.to_owned(),
@@ -45,13 +41,10 @@ impl ReplicatedLog {
     }
 
     /// Returns the number of collections after every write that was acknowledged before this call,
-    /// or `UNAVAILABLE` at `deadline`. Returns `None` below cluster version 3.
-    pub async fn count_collections(&self, deadline: Instant) -> Result<Option<usize>> {
-        if self.resolve_cluster_version(deadline).await? < ClusterVersion::V3 {
-            return Ok(None);
-        }
+    /// or `UNAVAILABLE` at `deadline`.
+    pub async fn count_collections(&self, deadline: Instant) -> Result<usize> {
         match self.query_leader(Request::CountCollections, deadline).await {
-            Some(Response::CollectionCount(count)) => Ok(Some(count)),
+            Some(Response::CollectionCount(count)) => Ok(count),
             _ => Err(make_no_leader_error()),
         }
     }
@@ -83,17 +76,12 @@ impl ReplicatedLog {
     }
 
     /// Returns a voter with less free memory than `needed_bytes`, and its free bytes, unless a quorum
-    /// has enough. Below cluster version 3, only this node's memory is known.
+    /// has enough.
     pub async fn find_memory_shortage(
         &self,
         needed_bytes: u64,
         deadline: Instant,
     ) -> Result<Option<(ReplicaId, u64)>> {
-        if self.get_cluster_version() < ClusterVersion::V3 {
-            let free_bytes = self.context.health.get_free_memory_bytes();
-            let shortage = free_bytes.filter(|&free_bytes| free_bytes < needed_bytes);
-            return Ok(shortage.map(|free_bytes| (self.context.get_replica(), free_bytes)));
-        }
         // Only the leader is certain to reach a quorum.
         match self
             .query_leader(Request::FindMemoryShortage { needed_bytes }, deadline)
@@ -118,7 +106,9 @@ pub(crate) async fn find_memory_shortage(
 ) -> Option<(ReplicaId, u64)> {
     let membership = context.view.borrow().membership.clone();
     let mut responses = FuturesUnordered::from_iter(
-        (membership.voter_ids()).map(|replica| fetch_free_memory(context, replica)),
+        membership
+            .voter_ids()
+            .map(|replica| fetch_free_memory(context, replica)),
     );
     let (mut sufficient_voters, mut shortage) = (BTreeSet::new(), None);
     while let Some(response) = responses.next().await {
@@ -136,8 +126,7 @@ pub(crate) async fn find_memory_shortage(
 async fn fetch_free_memory(context: &Arc<Context>, replica: ReplicaId) -> Option<(ReplicaId, u64)> {
     let free_bytes = if replica == context.get_replica() {
         context.health.get_free_memory_bytes()
-    } else if context.required_version.get() >= ClusterVersion::V3
-        && let Some(peer) = context.get_peer(replica)
+    } else if let Some(peer) = context.get_peer(replica)
         && let Ok(Response::FreeMemory(free_bytes)) =
             peer.call_control(Request::FetchFreeMemory).await
     {

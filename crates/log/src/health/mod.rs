@@ -1,12 +1,15 @@
 //! Pings every other member, and keeps open the connections that a new leader and the relays need.
 //!
 //! The round trips tell how fast each node could commit as the leader, how long to wait for the
-//! leader before suspecting it, and whether this node is cut off.
+//! leader before suspecting it, whether this node is cut off, and how long Raft's [`lease`] must be.
 
 mod cpu;
+mod disk;
+mod lease;
 mod memory;
+mod peer;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,11 +17,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::ClusterVersion;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::cpu::{CpuUse, measure_cpu_use};
+pub(crate) use self::disk::{
+    DISK_STALL_TIMEOUT, is_only_local_disk_stalled, monitor_disk, set_is_disk_stalled,
+};
+pub(crate) use self::lease::{MIN_LEASE, wait_for_new_lease};
 pub(crate) use self::memory::find_memory_shortage;
+use self::peer::PeerHealth;
 use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::transport::{Lane, Request, Response};
@@ -27,10 +34,6 @@ use crate::view::is_quorum;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval on the leader, and on a node without one.
 const SHORT_PING_INTERVAL: Duration = Duration::from_millis(100);
-const MEAN_WINDOW: Duration = Duration::from_millis(1500);
-const MAX_WINDOW: Duration = Duration::from_secs(3);
-/// The longest ping timeout on a fast link. It lets an election end within 800 ms of silence.
-const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A peer is unreachable after this long without an answer, and a node is cut off after as long again
 /// without a way to a leader.
 const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,62 +50,60 @@ pub(crate) struct NodeHealth {
 }
 
 #[derive(Default)]
-struct PeerState {
-    /// The time of each recent answer and its round trip, oldest first.
-    samples: VecDeque<(Instant, Duration)>,
-    health: NodeHealth,
-}
-
-impl PeerState {
-    fn iter_round_trips(&self, window: Duration) -> impl Iterator<Item = Duration> + Clone {
-        let now = Instant::now();
-        let samples = self
-            .samples
-            .iter()
-            .filter(move |(time, _)| now - *time < window);
-        samples.map(|(_, round_trip)| *round_trip)
-    }
-
-    /// The longest round trip counts as zero, so that one stall does not make a node slow.
-    fn compute_mean_round_trip(&self) -> Option<Duration> {
-        let round_trips = self.iter_round_trips(MEAN_WINDOW);
-        let sum = round_trips.clone().sum::<Duration>() - round_trips.clone().max()?;
-        Some(sum / round_trips.count() as u32)
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct HealthMonitor {
-    peers: Mutex<BTreeMap<ReplicaId, PeerState>>,
+    peers: Mutex<BTreeMap<ReplicaId, PeerHealth>>,
     cpu_use: Mutex<CpuUse>,
     free_memory_bytes: Mutex<Option<u64>>,
     resigned_at: Mutex<Option<Instant>>,
     is_cut_off: AtomicBool,
+    is_disk_stalled: AtomicBool,
     ping_senders: Mutex<BTreeSet<ReplicaId>>,
 }
 
 impl HealthMonitor {
-    /// Returns twice the longest recent round trip to `replica`. It exceeds [`MAX_STALL_TIMEOUT`]
-    /// only as far as the shortest one requires.
+    /// See [`PeerHealth::compute_ping_timeout`].
     pub(crate) fn compute_ping_timeout(&self, replica: ReplicaId) -> Duration {
-        let compute_timeout = |peer: &PeerState| {
-            let timeouts = peer
-                .iter_round_trips(MAX_WINDOW)
-                .map(|round_trip| 2 * round_trip);
-            let max_timeout = timeouts.clone().min()?.max(MAX_STALL_TIMEOUT);
-            Some(timeouts.max()?.min(max_timeout))
-        };
-        (self.peers.lock().get(&replica))
-            .and_then(compute_timeout)
-            .unwrap_or_default()
+        let peers = self.peers.lock();
+        let timeout = peers
+            .get(&replica)
+            .and_then(PeerHealth::compute_ping_timeout);
+        timeout.unwrap_or_default()
+    }
+
+    /// See [`PeerHealth::extend_timeout`].
+    pub(crate) fn extend_timeout(&self, replica: ReplicaId, timeout: Duration) -> Duration {
+        let peers = self.peers.lock();
+        peers
+            .get(&replica)
+            .map_or(timeout, |peer| peer.extend_timeout(timeout))
+    }
+
+    /// Returns the shortest recent round trip to `replica`.
+    pub(crate) fn find_min_round_trip(&self, replica: ReplicaId) -> Option<Duration> {
+        self.peers.lock().get(&replica)?.find_min_round_trip()
+    }
+
+    /// Returns the shortest recent round trip to each peer that has one.
+    pub(crate) fn list_round_trips(&self) -> BTreeMap<ReplicaId, Duration> {
+        let peers = self.peers.lock();
+        peers
+            .iter()
+            .filter_map(|(&replica, peer)| Some((replica, peer.find_min_round_trip()?)))
+            .collect()
     }
 
     /// Returns the last answer of each reachable peer.
     pub(crate) fn list_peer_healths(&self) -> BTreeMap<ReplicaId, NodeHealth> {
-        (self.peers.lock().iter())
-            .filter(|(_, peer)| peer.iter_round_trips(REACHABILITY_TIMEOUT).next().is_some())
-            .map(|(&replica, peer)| (replica, peer.health))
+        self.peers
+            .lock()
+            .iter()
+            .filter(|(_, peer)| peer.is_reachable())
+            .map(|(&replica, peer)| (replica, peer.last_answer))
             .collect()
+    }
+
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        self.is_disk_stalled.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_free_memory_bytes(&self) -> Option<u64> {
@@ -124,10 +125,10 @@ impl HealthMonitor {
 
     fn record_answer(&self, replica: ReplicaId, round_trip: Duration, health: NodeHealth) {
         let mut peers = self.peers.lock();
-        let peer = peers.entry(replica).or_default();
-        peer.samples.retain(|(time, _)| time.elapsed() < MAX_WINDOW);
-        peer.samples.push_back((Instant::now(), round_trip));
-        peer.health = health;
+        peers
+            .entry(replica)
+            .or_default()
+            .record_answer(round_trip, health);
     }
 }
 
@@ -135,19 +136,19 @@ impl HealthMonitor {
 /// so the newest round trip counts too. Otherwise it would look faster whenever all links slow down.
 pub(crate) fn get_local_health(context: &Context) -> NodeHealth {
     compute_health(context, |peer| {
-        let newest = peer.iter_round_trips(MEAN_WINDOW).last();
-        peer.compute_mean_round_trip().max(newest)
+        peer.compute_mean_round_trip()
+            .max(peer.find_newest_round_trip())
     })
 }
 
 /// Returns the health by which a leader judges itself, which ignores a single stall.
 pub(crate) fn get_sustained_health(context: &Context) -> NodeHealth {
-    compute_health(context, PeerState::compute_mean_round_trip)
+    compute_health(context, PeerHealth::compute_mean_round_trip)
 }
 
 fn compute_health(
     context: &Context,
-    get_round_trip: fn(&PeerState) -> Option<Duration>,
+    get_round_trip: fn(&PeerHealth) -> Option<Duration>,
 ) -> NodeHealth {
     let (monitor, view) = (&context.health, context.view.borrow().clone());
     let peers = monitor.peers.lock();
@@ -170,6 +171,10 @@ pub(crate) fn is_cut_off(context: &Context) -> bool {
 
 /// Returns whether this node or a reachable peer has a leader, or they are enough to elect one.
 fn may_reach_leader(context: &Context) -> bool {
+    // Following another leader takes a flush.
+    if context.health.is_disk_stalled() {
+        return context.view.borrow().leader.is_some();
+    }
     let peers = context.health.list_peer_healths();
     let view = context.view.borrow();
     let list_reachable = || {
@@ -190,26 +195,13 @@ pub(crate) async fn ping_peer(
     replica: ReplicaId,
     due_at: Instant,
 ) -> Option<NodeHealth> {
-    let request = match context.required_version.get() {
-        ClusterVersion::V1 => Request::Describe,
-        _ => Request::Ping,
+    let peer = context.get_peer(replica)?;
+    let Ok(Response::Health(health)) = peer.call_control(Request::Ping).await else {
+        return None;
     };
-    let health = match context
-        .get_peer(replica)?
-        .call_control(request)
-        .await
-        .ok()?
-    {
-        Response::Health(health) => health,
-        Response::Description(node) if node.cluster_id == context.identity.get_cluster_id() => {
-            NodeHealth {
-                leader: node.leader,
-                ..NodeHealth::default()
-            }
-        }
-        _ => return None,
-    };
-    (context.health).record_answer(replica, due_at.elapsed(), health);
+    context
+        .health
+        .record_answer(replica, due_at.elapsed(), health);
     if health.leader == Some(replica) {
         context.detector.record_contact(replica);
     }
@@ -222,7 +214,11 @@ pub(crate) async fn monitor_peers(context: Arc<Context>) {
         let membership = context.view.borrow().membership.clone();
         let replicas = membership.nodes().map(|(&replica, _)| replica);
         let peers = Vec::from_iter(replicas.filter(|&replica| replica != context.get_replica()));
-        (context.health.peers.lock()).retain(|replica, _| peers.contains(replica));
+        context
+            .health
+            .peers
+            .lock()
+            .retain(|replica, _| peers.contains(replica));
         let monitors = join_all(peers.iter().map(|&replica| monitor_peer(&context, replica)));
         tokio::select! {
             biased;
@@ -238,7 +234,6 @@ async fn monitor_peer(context: &Arc<Context>, replica: ReplicaId) {
         let health = ping_peer(context.clone(), replica, due_at).await;
         let answered_at = Instant::now();
         if health.is_some()
-            && context.required_version.get() > ClusterVersion::V1
             && let Some(peer) = context.get_peer(replica)
         {
             // A lane that fails to open is tried again after the next ping.
@@ -249,8 +244,11 @@ async fn monitor_peer(context: &Arc<Context>, replica: ReplicaId) {
                 connection.send(Request::Ping);
             }
         }
-        let is_follower =
-            (context.view.borrow().leader).is_some_and(|l| l != context.get_replica());
+        let is_follower = context
+            .view
+            .borrow()
+            .leader
+            .is_some_and(|l| l != context.get_replica());
         due_at = answered_at
             + if is_follower {
                 PING_INTERVAL
@@ -271,22 +269,9 @@ async fn detect_cut_off(context: &Context) {
             true => Duration::ZERO,
             false => isolated_time + SHORT_PING_INTERVAL,
         };
-        (context.health.is_cut_off).store(isolated_time >= REACHABILITY_TIMEOUT, Ordering::Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_slow_link_extends_the_ping_timeout_beyond_the_limit() {
-        for (round_trips_ms, expected_ms) in [([1, 40], 80), ([1, 1500], 500), ([500, 500], 1000)] {
-            let monitor = HealthMonitor::default();
-            for round_trip in round_trips_ms.map(Duration::from_millis) {
-                monitor.record_answer(1, round_trip, NodeHealth::default());
-            }
-            assert_eq!(monitor.compute_ping_timeout(1).as_millis(), expected_ms);
-        }
+        context
+            .health
+            .is_cut_off
+            .store(isolated_time >= REACHABILITY_TIMEOUT, Ordering::Relaxed);
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::pending::{Pending, Waiter};
 use self::state::{BatchCost, FULL_BATCH_BYTES, QueueState};
+use crate::arrival::Arrival;
 use crate::batch::BatchPart;
 use crate::host::read_boot_time;
 
@@ -57,12 +58,14 @@ impl CommandQueue {
     pub(crate) fn push<T>(
         &self,
         part: BatchPart,
+        arrivals: Vec<(usize, Arrival)>,
         deadline: Instant,
         create_waiter: fn(oneshot::Sender<T>) -> Waiter,
     ) -> Result<oneshot::Receiver<T>> {
         let (sender, receiver) = oneshot::channel();
         let item = Pending {
             part,
+            arrivals,
             deadline,
             waiter: Some(create_waiter(sender)),
             queued_at: read_boot_time(),
@@ -110,7 +113,11 @@ impl CommandQueue {
     /// Takes the oldest commands. The caller keeps the guard until their outcome. Other nodes'
     /// batches are never forwarded again, so they are taken only if `is_leader`.
     pub(crate) fn take_batch(&self, now: Instant, is_leader: bool) -> (Vec<Pending>, CostGuard) {
-        let (mut items, cost) = (self.inner.lock().state).take_batch(read_boot_time(), is_leader);
+        let (mut items, cost) = self
+            .inner
+            .lock()
+            .state
+            .take_batch(read_boot_time(), is_leader);
         items.retain_mut(|item| item.expire_unsent(now) && (is_leader || item.refuse_if_remote()));
         let queue = self.clone();
         (items, CostGuard { queue, cost })
@@ -118,7 +125,15 @@ impl CommandQueue {
 
     /// Fails the commands whose deadline has passed.
     pub(crate) fn expire(&self, now: Instant) {
-        (self.inner.lock().state).retain(|item| item.expire_unsent(now));
+        self.inner
+            .lock()
+            .state
+            .retain(|item| item.expire_unsent(now));
+    }
+
+    /// Returns about the size of the bulk commands in flight.
+    pub(crate) fn get_bulk_in_flight_bytes(&self) -> usize {
+        self.inner.lock().state.get_bulk_in_flight_cost()
     }
 
     /// Fails all queued commands with `error`.
@@ -153,7 +168,10 @@ impl CommandQueue {
     }
 
     fn wake_proposer_if_due(&self, mut inner: MutexGuard<'_, Inner>) {
-        if (inner.wakeup_condition).is_some_and(|is_met| is_met(&inner.state)) {
+        if inner
+            .wakeup_condition
+            .is_some_and(|is_met| is_met(&inner.state))
+        {
             inner.wakeup_condition = None;
             drop(inner);
             self.wakeup.notify_one();
@@ -176,7 +194,9 @@ mod tests {
         let (queue, now) = (CommandQueue::default(), Instant::now());
         for batch_index in 0..10 {
             let part = BatchPart::Command(vec![0; FULL_BATCH_BYTES].into());
-            let mut receiver = queue.push(part, now + timeout, create_waiter).unwrap();
+            let mut receiver = queue
+                .push(part, Vec::new(), now + timeout, create_waiter)
+                .unwrap();
             assert!(queue.take_batch(now, false).0.is_empty());
             assert!(receiver.try_recv().is_ok(), "batch {batch_index} is stuck");
         }

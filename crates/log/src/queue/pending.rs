@@ -7,6 +7,7 @@ use tidegate_core::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::RETRY_AFTER_MS;
+use crate::arrival::{Arrival, ArrivalClock};
 use crate::batch::BatchPart;
 use crate::raft_types::CommandResults;
 use crate::transport::RequestError;
@@ -24,6 +25,8 @@ pub(crate) enum Waiter {
 /// Commands that wait for their results.
 pub(crate) struct Pending {
     pub(crate) part: BatchPart,
+    /// By ascending index of their commands in `part`.
+    pub(crate) arrivals: Vec<(usize, Arrival)>,
     pub(crate) deadline: Instant,
     /// `None` once the waiter has been answered.
     pub(crate) waiter: Option<Waiter>,
@@ -53,6 +56,13 @@ impl Pending {
         }
     }
 
+    /// Notes that no leader has taken the part, so that its wait from `since` is not an ordinary one.
+    pub(crate) fn mark_delayed(&mut self, clock: &ArrivalClock, since: Duration) {
+        for (_, arrival) in &mut self.arrivals {
+            clock.mark_delayed(arrival, since);
+        }
+    }
+
     /// Tells a remote waiter that this node is not the leader. Returns whether the part is still
     /// pending.
     pub(super) fn refuse_if_remote(&mut self) -> bool {
@@ -63,9 +73,12 @@ impl Pending {
         self.waiter.is_some()
     }
 
-    /// Fails the part if its deadline has passed. Returns whether it is still pending.
+    /// Fails the part if its deadline has passed, or if its caller has left and may retry without a
+    /// `request_id`. Returns whether it is still pending.
     pub(super) fn expire_unsent(&mut self, now: Instant) -> bool {
-        if self.deadline <= now {
+        let is_abandoned = !self.arrivals.is_empty()
+            && matches!(&self.waiter, Some(Waiter::Local(sender)) if sender.is_closed());
+        if self.deadline <= now || is_abandoned {
             let message = "no leader accepted the write within the timeout";
             self.fail(Error::unavailable(message).with_retry_after_ms(RETRY_AFTER_MS));
         }

@@ -2,7 +2,7 @@
 //!
 //! The cost of the commands in flight is bounded, so any bottleneck behind the queue shows as time
 //! in the queue. The leader refuses small writes while that queue is both persistent and slow.
-//! Replication latency and stalls refuse nothing. See `journal/write-admission.md`.
+//! Replication latency and stalls refuse nothing. See `journal/decisions/log/write-admission.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -84,7 +84,10 @@ impl QueueState {
         }
         if class_index == SMALL
             && now < self.overloaded_until
-            && (class.items.front()).is_some_and(|oldest| now > oldest.queued_at + MAX_QUEUE_TIME)
+            && class
+                .items
+                .front()
+                .is_some_and(|oldest| now > oldest.queued_at + MAX_QUEUE_TIME)
         {
             self.overloaded_until = now + OVERLOAD_INTERVAL;
             let message = "writes arrive faster than the log commits them";
@@ -147,6 +150,10 @@ impl QueueState {
         }
     }
 
+    pub(super) fn get_bulk_in_flight_cost(&self) -> usize {
+        self.classes[BULK].in_flight_cost
+    }
+
     pub(super) fn count_queued_bytes(&self) -> usize {
         self.classes.iter().map(|class| class.queued_bytes).sum()
     }
@@ -176,6 +183,7 @@ mod tests {
         static ZEROS: [u8; FULL_BATCH_BYTES] = [0; FULL_BATCH_BYTES];
         Pending {
             part: BatchPart::Command(Bytes::from_static(&ZEROS[..size_bytes])),
+            arrivals: Vec::new(),
             deadline: Instant::now(),
             waiter: None,
             queued_at,

@@ -4,6 +4,10 @@
 //! show that the replica has not run elsewhere since. So each record also lists the records under
 //! which the other members are admitted, and a replica revokes such a confirmation before it helps
 //! that member to a fence under any other record.
+//!
+//! A member triggers that revocation by naming another record, or none, in a connection's greeting
+//! or in a rejoin entry. A sole voter has nobody to confirm its record, so it awaits its seeds at
+//! every start.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +36,8 @@ pub fn find_latest_records(
     reports: &BTreeMap<ReplicaId, RecordReport>,
     quorum_size: usize,
 ) -> BTreeMap<ReplicaId, RecordId> {
-    let mut records: BTreeMap<_, _> = (reports.iter())
+    let mut records: BTreeMap<_, _> = reports
+        .iter()
         .filter_map(|(&member, report)| Some((member, report.record_id?)))
         .collect();
     loop {

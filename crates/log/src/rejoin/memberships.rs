@@ -6,6 +6,20 @@
 //!
 //! **Invariant:** each earlier membership that has a current voter has more witnesses than a minority
 //! of the current voters. So it cannot recover, whatever the state of the retired nodes.
+//!
+//! From three voters on, its recovery must also await a majority of them, which is one more if their
+//! number is even. Once they have all stored the change, half of the disks can then be old.
+//!
+//! The leader checks a change against the seeds with which the nodes are running, or the last known
+//! seeds of a stopped node. It completes the change only after the witnesses have stored its first
+//! entry. A URL that was removed before a membership is no witness of it, even if it is added again.
+//!
+//! # Awaited seeds
+//!
+//! An old disk does not know that the cluster has grown, so a recovery awaits the seeds of every
+//! voter, except those that are known to have been removed. A node still asks each of its own seeds
+//! once, because a removed one may have been added again. A seed that is not an advertised URL, such
+//! as a DNS alias, is always awaited, because it may name another node by now.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,8 +54,8 @@ pub struct ProposedVoter<Url> {
     pub replica: ReplicaId,
     /// Its advertised URL.
     pub url: Url,
-    /// Its seeds, each with the advertised URL of the node there. `None` if its release does not say.
-    pub seeds: Option<BTreeMap<Url, Url>>,
+    /// Its seeds, each with the advertised URL of the node there.
+    pub seeds: BTreeMap<Url, Url>,
     /// The newest membership that it is known to have committed.
     pub committed_membership: Option<LogPosition>,
 }
@@ -60,7 +74,7 @@ pub struct RevivableMembership {
 pub enum RevivalCause {
     /// These voters would not store the change, or have not reported their seeds.
     StoppedVoters(BTreeSet<ReplicaId>),
-    /// The seeds of these of its voters name too few running voters. Those of one would suffice.
+    /// The seeds of these of its voters name too few voters. Those of one would suffice.
     MissingSeeds(BTreeSet<ReplicaId>),
     /// It knows the URLs of these voters as removed, so it awaits them under no seeds.
     ReusedUrls(BTreeSet<ReplicaId>),
@@ -76,14 +90,16 @@ impl<Url: Ord> MembershipRecord<Url> {
     }
 
     fn iter_voters(&self) -> impl Iterator<Item = (&ReplicaId, &Url)> {
-        (self.member_urls.iter())
+        self.member_urls
+            .iter()
             .filter(|(replica, _)| self.voter_sets.iter().any(|set| set.contains(replica)))
     }
 
     /// A sole voter may have moved to another URL.
     fn has_voter(&self, replica: ReplicaId, url: &Url) -> bool {
         let is_sole_voter = self.iter_voters().count() == 1;
-        (self.iter_voters()).any(|voter| *voter.0 == replica && (is_sole_voter || voter.1 == url))
+        self.iter_voters()
+            .any(|voter| *voter.0 == replica && (is_sole_voter || voter.1 == url))
     }
 }
 
@@ -92,10 +108,22 @@ fn count_required_witnesses(voter_count: usize) -> usize {
     voter_count.div_ceil(2)
 }
 
+/// Returns the size of a majority of `voter_count` voters, except for two: neither of those can
+/// restart with other seeds without stopping writes.
+fn count_required_awaited_voters(voter_count: usize) -> usize {
+    match voter_count {
+        2 => 1,
+        _ => voter_count / 2 + 1,
+    }
+}
+
 impl<Url: Ord + Clone> MembershipRecords<Url> {
     /// Adds what `record` says of the entry at `position`.
     pub fn insert_record(&mut self, position: LogPosition, record: &MembershipRecord<Url>) {
-        let known = (self.records.entry(position)).or_insert_with(|| record.clone());
+        let known = self
+            .records
+            .entry(position)
+            .or_insert_with(|| record.clone());
         if known.member_urls.is_empty() {
             known.member_urls = record.member_urls.clone();
             known.voter_sets = record.voter_sets.clone();
@@ -111,7 +139,8 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
 
     /// Returns the position of the newest record that has `url`.
     pub fn find_newest_position(&self, url: &Url) -> Option<LogPosition> {
-        (self.records.iter())
+        self.records
+            .iter()
             .rfind(|(_, record)| record.iter_urls().any(|known| known == url))
             .map(|(&position, _)| position)
     }
@@ -124,7 +153,8 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
         position: LogPosition,
         membership: &MembershipRecord<Url>,
     ) -> bool {
-        (self.find_newest_position(url)).is_some_and(|newest| newest <= position)
+        self.find_newest_position(url)
+            .is_some_and(|newest| newest <= position)
             && !membership.has_member_at(url)
     }
 
@@ -157,18 +187,23 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             }
             let is_awaited = |seed: &Url| !known.is_redundant_seed(seed, position, record);
             let mut awaited_urls = BTreeSet::from_iter(record.iter_voters().map(|(_, url)| url));
-            for voter in (voters.iter()).filter(|voter| remaining_voters.contains(&voter.replica)) {
-                let assumed_seeds = (voters.iter())
-                    .filter(|_| voter.seeds.is_none())
-                    .map(|seed| (&seed.url, &seed.url));
-                let seeds = (voter.seeds.iter().flatten().chain(assumed_seeds))
+            for voter in voters
+                .iter()
+                .filter(|voter| remaining_voters.contains(&voter.replica))
+            {
+                let seeds = voter
+                    .seeds
+                    .iter()
                     .filter(|(seed, url)| is_awaited(seed) && is_awaited(url));
                 awaited_urls.extend(seeds.map(|(_, url)| url));
             }
-            let awaited = select_voters(&|voter| awaited_urls.contains(&voter.url));
+            let awaited = select_voters(&|voter| {
+                awaited_urls.contains(&voter.url) || remaining_voters.contains(&voter.replica)
+            });
             let possible_witnesses = select_voters(&|voter| is_awaited(&voter.url));
             // A removed voter of `record` also costs it the witnesses that only its seeds name.
-            let loses_seeds = (removed_voters.iter())
+            let loses_seeds = removed_voters
+                .iter()
                 .any(|(&replica, url)| record.has_voter(replica, url))
                 && !(&possible_witnesses & &current_voters).is_subset(&awaited);
             let max_removed_witnesses = removed_voters
@@ -176,18 +211,26 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                 .filter(|url| is_awaited(url))
                 .count();
             // The invariant holds before the change, so this needs no witness to be running.
-            let keeps_enough_witnesses = !loses_seeds
-                && !remaining_voters.is_disjoint(&current_voters)
-                && count_required_witnesses(current_voters.len())
-                    >= required_count + max_removed_witnesses;
+            let retained_count = match loses_seeds || remaining_voters.is_disjoint(&current_voters)
+            {
+                true => 0,
+                false => count_required_witnesses(current_voters.len())
+                    .saturating_sub(max_removed_witnesses),
+            };
+            // No seeds can make up for URLs that were removed.
+            let required_awaited_count = possible_witnesses
+                .len()
+                .clamp(required_count, count_required_awaited_voters(voters.len()));
             let witnesses = select_voters(&|voter| {
                 awaited.contains(&voter.replica)
                     && (informed_voters.contains(&voter.replica)
                         || voter.committed_membership > Some(position))
             });
-            let cause = if keeps_enough_witnesses || witnesses.len() >= required_count {
+            let cause = if witnesses.len().max(retained_count) >= required_count
+                && awaited.len().max(retained_count) >= required_awaited_count
+            {
                 return None;
-            } else if awaited.len() >= required_count {
+            } else if awaited.len() >= required_awaited_count {
                 RevivalCause::StoppedVoters(&awaited - &witnesses)
             } else if possible_witnesses.len() >= required_count {
                 match remaining_voters.is_disjoint(informed_voters) {

@@ -1,19 +1,60 @@
 //! The rule by which a restarted replica becomes a voter again.
 //!
 //! An older copy of a data directory looks valid locally, so after every start a replica assumes
-//! that it has forgotten votes and acknowledgements. It grants no vote and acknowledges no entry
-//! or heartbeat until it has a [`Fence`]: an upper bound on what it can have promised before. It
-//! gets one from any of three sources:
+//! that it has forgotten votes and acknowledgements. It grants no vote, does not campaign, and
+//! acknowledges no entry or heartbeat until it has a [`Fence`]: a term and a log position that
+//! bound what it can have promised before. It gets one from any of three sources:
 //!
 //! 1. a rejoin entry that it requested after the start and that a quorum committed without it;
-//! 2. two rounds of reports from all voters, the second requested after the first is complete.
-//!    One round is not enough: a promise made before the start can still be counted while that
-//!    round runs, by a member that then crashes and reports nothing of it;
+//! 2. two rounds of reports from all voters and seeds, the second requested after the first is
+//!    complete. The fence is the highest term and the newest log in both rounds. The voters are
+//!    those of the newest reported log, including any whose removal is not committed;
 //! 3. its previous fence, if a [`FlushRecord`] proves that the disk has lost nothing since, and a
 //!    quorum confirms that the replica has not run under another record.
 //!
-//! From then on it behaves as if it had voted in the fence's term and held the fence's log.
-//! `docs/rejoin.md` has the safety argument.
+//! From then on it behaves as if it had voted in the fence's term and held the fence's log:
+//!
+//! - It votes, for itself too, only in a higher term and for a log at least as new as the fence.
+//! - It refuses a leader whose term is below the fence's.
+//! - It stores the fence's term, and reports no lower term afterwards.
+//! - It campaigns only once its own log has reached the fence.
+//!
+//! # Safety argument
+//!
+//! Assume that at most a minority of the voters have lost data that they have not yet regained.
+//! A return to an earlier machine counts as such a loss. Raft requires that a restarted node A
+//! neither votes twice in a term, nor follows a leader older than its last vote, nor helps to elect
+//! a log that lacks a committed entry which it acknowledged. Its new acknowledgements are always
+//! true, because each names entries that it has just flushed.
+//!
+//! **With a rejoin entry** R of term t:
+//!
+//! - A quorum without A accepted R after A started, so that quorum had not voted above t. An
+//!   election in a higher term needs one of its nodes, which votes only for a log that contains R
+//!   or is newer. A candidate that A voted for before the restart campaigned before R existed, so
+//!   A's old vote elects nobody.
+//! - Every entry that A acknowledged and that commits in term t or earlier precedes R in the
+//!   leader's log. A log at least as new as R contains it.
+//!
+//! **With reports:**
+//!
+//! - A promise of A matters only when a leader or candidate counts it toward a quorum. Every quorum
+//!   includes a node with an intact disk, and all nodes report. So a quorum that was complete when
+//!   the second round began shows in that round, and the fence covers it.
+//! - A leader or candidate L may have yet to count a promise. L got or requested it before A
+//!   restarted, so L had the term and the entry by then. Either L reports them in the first round,
+//!   or L has restarted before its report and can count nothing afterwards. In that case the quorum
+//!   was complete before the second round began.
+//!
+//! One round is not enough, because a node that has already reported can complete a quorum during
+//! the round. Reports from only a quorum are not enough either when several disks are old.
+//!
+//! **With the flush record,** A has every vote and entry that it acknowledged since it got its
+//! previous fence, and that fence covers the earlier ones. This is the restart that Raft allows.
+//! A power loss drops only unflushed writes, which A never acknowledged. Had A got a later fence
+//! elsewhere, a quorum of the others would have revoked this record, leaving too few to confirm it.
+//!
+//! This is an argument, not a proof. The `simulation` crate model-checks it on small clusters.
 //!
 //! This module only decides. It has no clock, randomness or I/O, so a model checker can run it.
 //! The caller must pass it only answers to requests that were sent after [`Rejoin::new`].
@@ -44,6 +85,11 @@ pub const fn get_epoch(term: u64) -> u32 {
 /// Returns the lowest term of `epoch`.
 pub const fn get_first_term(epoch: u32) -> u64 {
     (epoch as u64) << EPOCH_SHIFT
+}
+
+/// Returns the epoch of `term`, and its number within that epoch.
+pub(crate) const fn split_term(term: u64) -> (u32, u32) {
+    (get_epoch(term), term as u32)
 }
 
 /// The id of a log entry. A greater position ends a newer log, as Raft compares logs.
@@ -270,7 +316,8 @@ impl Rejoin {
             return None;
         }
         let required = self.newest_voters.iter().copied();
-        let missing = (required.chain([self.replica]))
+        let missing = required
+            .chain([self.replica])
             .filter(|member| !self.reported.contains(member) && !self.is_waived(*member));
         Some(missing.collect())
     }
@@ -296,7 +343,9 @@ impl Rejoin {
     }
 
     fn is_waived(&self, member: ReplicaId) -> bool {
-        (self.waiver.as_ref()).is_some_and(|waiver| waiver.members.contains(&member))
+        self.waiver
+            .as_ref()
+            .is_some_and(|waiver| waiver.members.contains(&member))
     }
 
     fn start_round(&mut self, previous_bound: Option<Fence>) {
@@ -316,7 +365,10 @@ impl Rejoin {
         let current = self.fence;
         if current.is_none_or(|fence| bound.last_log < fence.last_log || fence.term < epoch_term) {
             self.fence = Some(Fence {
-                term: (bound.term.max(epoch_term)).max(current.map_or(0, |fence| fence.term)),
+                term: bound
+                    .term
+                    .max(epoch_term)
+                    .max(current.map_or(0, |fence| fence.term)),
                 last_log: bound.last_log,
             });
         }

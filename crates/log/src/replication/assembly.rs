@@ -19,7 +19,7 @@ use crate::raft_types::{AppendRequest, LogId, get_batch_mut};
 use crate::transport::{CONTROL_TIMEOUT, Lane, Request, RequestError, Response};
 
 /// A fragment is fetched from the leader once its relay has delivered nothing for this long.
-const RELAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(20);
+const RELAY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(20);
 /// A relay that keeps delivering earlier fragments also gets the time of the whole entry at this rate.
 const MIN_RELAY_BYTES_PER_SECOND: f64 = 12e6;
 /// Waits for one relay share a timeout unless they are further apart.
@@ -52,7 +52,9 @@ pub(crate) struct FragmentStore {
 impl FragmentStore {
     pub(crate) fn remove_expired(&self) {
         let mut state = self.state.lock();
-        (state.fragments).retain(|_, (_, arrived_at)| arrived_at.elapsed() < FRAGMENT_TTL);
+        state
+            .fragments
+            .retain(|_, (_, arrived_at)| arrived_at.elapsed() < FRAGMENT_TTL);
         state.stored_bytes = state.fragments.values().map(|(bytes, _)| bytes.len()).sum();
     }
 
@@ -98,7 +100,7 @@ impl FragmentStore {
     async fn wait_for_relay_timeout(&self, relay: ReplicaId, entry_bytes: usize) {
         let transfer_time =
             Duration::from_secs_f64(entry_bytes as f64 / MIN_RELAY_BYTES_PER_SECOND);
-        let backlog_deadline = Instant::now() + RELAY_SILENCE_TIMEOUT + transfer_time;
+        let backlog_deadline = Instant::now() + RELAY_RESPONSE_TIMEOUT + transfer_time;
         loop {
             let now = Instant::now();
             let deadline = {
@@ -108,7 +110,7 @@ impl FragmentStore {
                     wait.start = now;
                 }
                 wait.end = now;
-                backlog_deadline.min(wait.start + RELAY_SILENCE_TIMEOUT)
+                backlog_deadline.min(wait.start + RELAY_RESPONSE_TIMEOUT)
             };
             if now >= deadline {
                 return;
@@ -188,7 +190,8 @@ async fn obtain_fragment(
 ) -> Result<Bytes, RequestError> {
     let key = (request.log_id, request.range.start, request.range.end);
     let fetch = async {
-        (context.fragments)
+        context
+            .fragments
             .wait_for_relay_timeout(request.relay, entry_bytes)
             .await;
         tracing::debug!(request.relay, "fetching a late fragment from the leader");

@@ -1,4 +1,4 @@
-//! The messages of striped replication. They need cluster version 2.
+//! The messages of striped replication.
 
 use std::ops::Range;
 
@@ -23,7 +23,9 @@ impl Layout {
     /// Returns the relay and the byte range of each fragment.
     pub(super) fn iter_fragments(&self) -> impl Iterator<Item = (ReplicaId, Range<usize>)> {
         let get_offset = |index| index * self.size_bytes / self.relays.len();
-        (self.relays.iter().enumerate())
+        self.relays
+            .iter()
+            .enumerate()
             .map(move |(index, &relay)| (relay, get_offset(index)..get_offset(index + 1)))
     }
 }
@@ -62,10 +64,14 @@ pub(crate) async fn read_fragment(
     consensus: &Consensus,
     request: FragmentRequest,
 ) -> Result<Bytes, RequestError> {
-    (context.router).record_late_fragment(request.follower, request.relay);
+    context
+        .router
+        .record_late_fragment(request.follower, request.relay);
     let index = request.log_id.index;
     let entries = consensus.wal.read(index..index + 1, usize::MAX).await;
-    (entries.iter().flatten())
+    entries
+        .iter()
+        .flatten()
         .find(|entry| entry.log_id == request.log_id)
         .and_then(get_batch)
         .and_then(|batch| Some(batch.bytes.slice_ref(batch.bytes.get(request.range)?)))

@@ -4,7 +4,7 @@
 //! which pushes it on to the others. The append carries only the entry's id and layout. A follower
 //! hands it to Raft once it has every fragment, so it acknowledges only whole, flushed entries. It
 //! fetches a late fragment from the leader. A follower that is behind pulls entries from its
-//! zone's other followers instead. See `journal/striped-replication.md`.
+//! zone's other followers instead. See `journal/decisions/log/striped-replication.md`.
 
 mod assembly;
 mod fragment;

@@ -46,7 +46,9 @@ impl RelayFetcher {
         append: RelayedAppend,
     ) -> Result<AppendRequest, RequestError> {
         let relay = append.relay;
-        if (self.failure.lock())
+        if self
+            .failure
+            .lock()
             .is_some_and(|(r, time)| r == relay && time.elapsed() < FETCH_TIMEOUT)
         {
             return Err(RequestError::RelayFailed);

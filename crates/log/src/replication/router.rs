@@ -53,13 +53,17 @@ struct Follower {
 impl Follower {
     fn is_responsive(&self) -> bool {
         self.is_streaming
-            && (self.unanswered_since).is_none_or(|time| time.elapsed() < RESPONSE_TIMEOUT)
+            && self
+                .unanswered_since
+                .is_none_or(|time| time.elapsed() < RESPONSE_TIMEOUT)
     }
 
     /// A follower that several relays have failed is more likely at fault itself, and blames none.
     fn find_blamed_relay(&self) -> Option<ReplicaId> {
-        let mut failures =
-            (self.failed_relays.iter()).filter(|(_, time)| time.elapsed() < AVOIDANCE_PERIOD);
+        let mut failures = self
+            .failed_relays
+            .iter()
+            .filter(|(_, time)| time.elapsed() < AVOIDANCE_PERIOD);
         let (&relay, _) = failures.next()?;
         failures.next().is_none().then_some(relay)
     }
@@ -96,7 +100,11 @@ impl ReplicationRouter {
     }
 
     pub(super) fn record_late_fragment(&self, replica: ReplicaId, relay: ReplicaId) {
-        (self.state.lock().get_follower(replica).failed_relays).insert(relay, Instant::now());
+        self.state
+            .lock()
+            .get_follower(replica)
+            .failed_relays
+            .insert(relay, Instant::now());
     }
 
     /// Returns the message that brings `request`, with `entry_bytes` of entries, to `target`, and
@@ -113,7 +121,9 @@ impl ReplicationRouter {
         let follower = state.get_follower(target);
         follower.sent_index = first_index + request.entries.len() as u64;
         follower.unanswered_since.get_or_insert_with(Instant::now);
-        if entry_bytes < MIN_STRIPED_BYTES || !follower.is_streaming {
+        // An extended interval doubles the entries' size, but not the load on the leader's link.
+        let min_striped_bytes = MIN_STRIPED_BYTES << u8::from(context.pacer.is_extended());
+        if entry_bytes < min_striped_bytes || !follower.is_streaming {
             return Request::Append(request);
         }
         let neighbors = state.list_neighbors(context, target);
@@ -132,11 +142,13 @@ impl ReplicationRouter {
             });
         }
         let stripe_entry = |entry: &mut Entry| {
-            let layout = (state
+            let layout = state
                 .get_follower(target)
                 .pushed_layouts
-                .remove(&entry.log_id))
-            .or_else(|| state.push_fragments(context, target, &neighbors, first_index, entry))?;
+                .remove(&entry.log_id)
+                .or_else(|| {
+                    state.push_fragments(context, target, &neighbors, first_index, entry)
+                })?;
             get_batch_mut(entry)?.bytes = Bytes::new();
             Some(layout)
         };
@@ -202,8 +214,13 @@ impl State {
                 .take(missing_count),
         );
         if relays.is_empty()
-            || (follower.pushed_layouts.keys()).any(|log_id| log_id.index < follower.sent_index)
-            || (follower.pull_failed_at).is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
+            || follower
+                .pushed_layouts
+                .keys()
+                .any(|log_id| log_id.index < follower.sent_index)
+            || follower
+                .pull_failed_at
+                .is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
         {
             return None;
         }
@@ -213,7 +230,7 @@ impl State {
     }
 
     /// Pushes `entry` to `target`, whose append starts at `first_index`, and to the neighbors that
-    /// will need it soon. The fragment lane is open only from cluster version 2.
+    /// will need it soon.
     fn push_fragments(
         &mut self,
         context: &Context,
@@ -234,22 +251,31 @@ impl State {
             sent_indexes.contains(&neighbor.sent_index)
                 && !neighbor.pushed_layouts.contains_key(&log_id)
         };
-        connections
-            .extend((neighbors.iter().copied().filter(needs_entry)).filter_map(find_connection));
+        connections.extend(
+            neighbors
+                .iter()
+                .copied()
+                .filter(needs_entry)
+                .filter_map(find_connection),
+        );
         let recipients = Vec::from_iter(connections.keys().copied());
         let layout = plan_layout(log_id.index, bytes.len(), &self.select_relays(&recipients));
         for (relay, range) in layout.iter_fragments() {
             connections[&relay].send(Request::Fragment(Fragment {
                 log_id,
                 offset: range.start,
-                recipients: (recipients.iter().copied())
+                recipients: recipients
+                    .iter()
+                    .copied()
                     .filter(|&replica| replica != relay)
                     .collect(),
                 bytes: bytes.slice(range),
             }));
         }
         for replica in recipients.into_iter().filter(|&replica| replica != target) {
-            (self.get_follower(replica).pushed_layouts).insert(log_id, layout.clone());
+            self.get_follower(replica)
+                .pushed_layouts
+                .insert(log_id, layout.clone());
         }
         Some(layout)
     }
@@ -259,7 +285,9 @@ impl State {
         let mut relays = recipients.to_vec();
         relays.retain(|replica| self.followers[replica].is_responsive());
         let blamed = Vec::from_iter(
-            (relays.iter()).filter_map(|replica| self.followers[replica].find_blamed_relay()),
+            relays
+                .iter()
+                .filter_map(|replica| self.followers[replica].find_blamed_relay()),
         );
         let count_blames =
             |relay: &&ReplicaId| blamed.iter().filter(|other| other == relay).count();

@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tidegate_core::{BuildVersion, ClusterVersion, Error};
+use tidegate_core::{BuildVersion, Error};
 use tokio::io::AsyncWriteExt;
 
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::PEER_PREAMBLE;
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
@@ -74,7 +73,7 @@ impl PeerPool {
 struct Endpoint {
     connections: Mutex<[Option<Connection>; Lane::COUNT]>,
     /// Each lock is held while its lane connects, so that concurrent callers share the attempt.
-    connect_locks: [tokio::sync::Mutex<()>; Lane::COUNT],
+    connect_locks: [Arc<tokio::sync::Mutex<()>>; Lane::COUNT],
     /// Closes all lanes.
     reset: Notify,
 }
@@ -120,18 +119,11 @@ impl Peer {
         Ok(self.describe_with_details().await?.0)
     }
 
-    /// An earlier release sends no details.
     pub(crate) async fn describe_with_details(
         &self,
-    ) -> Result<(NodeDescription, Option<NodeDetails>), PeerError> {
-        let connection = self.connect(Lane::Control).await?;
-        let request = match connection.supports_version(ClusterVersion::V3) {
-            true => Request::DescribeWithDetails,
-            false => Request::Describe,
-        };
-        match connection.call(request, CONTROL_TIMEOUT).await? {
-            Response::Description(description) => Ok((description, None)),
-            Response::DescriptionWithDetails(node) => Ok((node.0, Some(node.1))),
+    ) -> Result<(NodeDescription, NodeDetails), PeerError> {
+        match self.call_control(Request::DescribeWithDetails).await? {
+            Response::DescriptionWithDetails(node) => Ok(*node),
             _ => Err(PeerError::NoResponse),
         }
     }
@@ -157,19 +149,25 @@ impl Peer {
         self.connect(lane).await?.call(request, timeout).await
     }
 
-    /// Returns the open connection of `lane`, or opens one.
+    /// Returns the open connection of `lane`, or opens one. On a slow link the handshake outlasts
+    /// this call, and serves a later one.
     pub(crate) async fn connect(&self, lane: Lane) -> Result<Connection, PeerError> {
         let attempt = async {
-            let _guard = self.endpoint.connect_locks[lane as usize].lock().await;
+            let guard = self.endpoint.connect_locks[lane as usize]
+                .clone()
+                .lock_owned()
+                .await;
             if let Some(connection) = self.endpoint.find_connection(lane) {
                 return Ok(connection);
             }
             let peer = self.clone();
-            let handshake =
-                (self.context.get_runtimes().network).spawn(async move { peer.open(lane).await });
-            let connection = AbortOnDropHandle::new(handshake).await??;
-            self.endpoint.connections.lock()[lane as usize] = Some(connection.clone());
-            Ok(connection)
+            let handshake = self.context.get_runtimes().network.spawn(async move {
+                let connection = peer.open(lane).await?;
+                peer.endpoint.connections.lock()[lane as usize] = Some(connection.clone());
+                drop(guard);
+                Ok(connection)
+            });
+            handshake.await?
         };
         let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, attempt)
             .await
@@ -188,9 +186,17 @@ impl Peer {
 
     async fn open(&self, lane: Lane) -> io::Result<Connection> {
         let address = parse_socket_address(&self.url).map_err(io::Error::other)?;
-        let mut stream = host::connect(address).await?;
+        let started_at = Instant::now();
+        let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, host::connect(address)).await??;
+        // TLS and the greetings each take as long as connecting has.
+        let timeout = HANDSHAKE_TIMEOUT + 2 * started_at.elapsed();
         stream.write_u8(PEER_PREAMBLE).await?;
-        let (socket, peer, peer_build) = self.greet(stream, lane).await.map_err(|error| {
+        let (socket, peer, peer_build) = tokio::time::timeout(
+            timeout,
+            self.perform_handshake(stream, lane),
+        )
+        .await?
+        .map_err(|error| {
             if is_no_log_error(&error) {
                 return error;
             }
@@ -220,7 +226,7 @@ impl Peer {
         })
     }
 
-    async fn greet(
+    async fn perform_handshake(
         &self,
         stream: Box<dyn Socket>,
         lane: Lane,
@@ -230,7 +236,7 @@ impl Peer {
             None => stream,
         };
         link::write_greeting(&mut socket, &self.context, lane).await?;
-        let (greeting, build) = link::read_greeting(&mut socket, &self.context).await?;
+        let (greeting, build, _) = link::read_greeting(&mut socket, &self.context).await?;
         link::check_peer_build(&self.context, &build)?;
         Ok((socket, greeting.replica, build))
     }
@@ -260,8 +266,8 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Returns whether the peer's build supports `version`.
-    pub(crate) fn supports_version(&self, version: ClusterVersion) -> bool {
+    /// Returns whether the peer's build understands the messages of `version`.
+    pub(crate) fn supports_version(&self, version: tidegate_core::ClusterVersion) -> bool {
         self.peer_build.max_cluster_version >= version.to_number()
     }
 

@@ -25,7 +25,7 @@ use crate::faults::LogFaults;
 use crate::host::Socket;
 use crate::queue::MAX_COMMAND_BYTES;
 
-/// Covers connecting, the TLS handshake and the greetings.
+/// Limits connecting, and then the TLS handshake and the greetings.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);
@@ -71,11 +71,11 @@ pub(super) async fn read_greeting_frame(socket: &mut dyn Socket) -> io::Result<V
     Ok(buffer)
 }
 
-/// Returns the greeting and the build of the peer, unless it requires an unsupported version.
+/// Returns the greeting, the build and the cluster id of the peer, unless it requires an unsupported version.
 pub(super) async fn read_greeting(
     socket: &mut dyn Socket,
     context: &Context,
-) -> io::Result<(Greeting, Arc<BuildVersion>)> {
+) -> io::Result<(Greeting, Arc<BuildVersion>, Option<u64>)> {
     let buffer = read_greeting_frame(socket).await?;
     if buffer.is_empty() {
         return Err(io::Error::other(NoLogError));
@@ -100,20 +100,36 @@ pub(super) async fn read_greeting(
         }
         return Err(io::Error::other(error));
     }
-    let is_other_cluster =
-        (cluster_id.zip(context.identity.get_cluster_id())).is_some_and(|(a, b)| a != b);
+    let is_other_cluster = cluster_id
+        .zip(context.identity.get_cluster_id())
+        .is_some_and(|(a, b)| a != b);
     if !is_other_cluster && let Some(record_file) = &context.record_file {
         record_file.revoke_other_records(greeting.replica, record_id)?;
     }
-    let may_be_member = (context.view.borrow().get_member(greeting.replica))
+    let may_be_member = context
+        .view
+        .borrow()
+        .get_member(greeting.replica)
         .is_none_or(|member| member.url == greeting.url);
-    if may_be_member {
-        context
-            .peer_builds
-            .lock()
-            .insert(greeting.replica, build.clone());
+    let is_new_build = may_be_member && {
+        let mut peer_builds = context.peer_builds.lock();
+        peer_builds.insert(greeting.replica, build.clone()).as_ref() != Some(&build)
+    };
+    let version = greeting
+        .required_version
+        .max(context.required_version.get().to_number());
+    if !ClusterVersion::accepts_peer(version, build.max_cluster_version) {
+        let instruction = ClusterVersion::MIGRATION_INSTRUCTION;
+        if is_new_build {
+            tracing::warn!(
+                peer = greeting.url,
+                build.release,
+                "refusing a peer: {instruction}"
+            );
+        }
+        return Err(io::Error::new(io::ErrorKind::Unsupported, instruction));
     }
-    Ok((greeting, Arc::new(build)))
+    Ok((greeting, Arc::new(build), cluster_id))
 }
 
 /// Returns this node's required version, or an error if `peer_build` does not support it.
@@ -180,7 +196,9 @@ impl Link {
                     .map(std::mem::take)
                     .unwrap_or_default();
                 let version = check_peer_build(&self.context, &self.peer_build)?;
-                let branch = (body.get_payload_mut().is_none())
+                let branch = body
+                    .get_payload_mut()
+                    .is_none()
                     .then(|| Branch::get_local(&self.context))
                     .filter(|branch| branch.term_epoch > 0);
                 let envelope = self.wrap(id, body);
@@ -200,7 +218,9 @@ impl Link {
                 .write_all_buf(&mut Buf::chain(&buffer[..], payload))
                 .await?;
             writer.flush().await?;
-            (self.context.sent_bytes).fetch_add(size_bytes as u64, Ordering::Relaxed);
+            self.context
+                .sent_bytes
+                .fetch_add(size_bytes as u64, Ordering::Relaxed);
             buffer.clear();
             buffer.shrink_to(WRITE_BUFFER_BYTES);
         }
@@ -216,18 +236,19 @@ impl Link {
     /// Returns whether `envelope` must be refused because of its sender's branch.
     pub(super) fn is_from_other_branch<T: Message>(&self, envelope: &Envelope<T>) -> bool {
         !envelope.body.may_cross_branches()
-            && (envelope.branch.as_ref())
+            && envelope
+                .branch
+                .as_ref()
                 .is_some_and(|branch| branch.conflicts_with(&Branch::get_local(&self.context)))
     }
 
     /// Decodes an envelope and adopts the sender's required version, which follows it with the space
-    /// alarm of each gossip item. Release 0.1 sends neither, and ignores the bytes after an envelope.
-    /// The payload ends the frame, or else, after epoch 0, the sender's branch, which 0.2 ignores.
+    /// alarm of each gossip item. The payload ends the frame, or else, after epoch 0, the sender's branch.
     fn decode_envelope<T: Message>(&self, frame: &Bytes) -> io::Result<Envelope<T>> {
         check_peer_build(&self.context, &self.peer_build)?;
         let (mut envelope, rest): (Envelope<T>, _) =
             postcard::take_from_bytes(frame).map_err(io::Error::other)?;
-        if !rest.is_empty() && self.is_from_own_cluster(&envelope) {
+        if self.is_from_own_cluster(&envelope) {
             let ((number, alarms), rest): ((_, Vec<_>), _) =
                 postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             if let Some(payload) = envelope.body.get_payload_mut() {
@@ -243,7 +264,7 @@ impl Link {
             self.context.required_version.raise(version)?;
         }
         if let (None, Some(epoch @ 1..)) = (&envelope.branch, envelope.body.get_term_epoch()) {
-            envelope.branch = Some(Branch::from_earlier_release(epoch));
+            envelope.branch = Some(Branch::from_epoch(epoch));
         }
         Ok(envelope)
     }

@@ -1,7 +1,7 @@
 //! The messages of the peer protocol.
 //!
 //! Released messages never change. A new variant goes last, and is sent only at a
-//! [`ClusterVersion`](ClusterVersion) that has it.
+//! [`ClusterVersion`](tidegate_core::ClusterVersion) that has it.
 
 use std::collections::BTreeSet;
 
@@ -11,10 +11,10 @@ use openraft::raft::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidegate_core::command::CommandOutcome;
-use tidegate_core::{BuildVersion, ClusterVersion, Error, Timestamp};
+use tidegate_core::{BuildVersion, Error, Timestamp};
 
 use super::PeerError;
+use crate::arrival::{CommandPositions, LogTime};
 use crate::batch::CommandBatch;
 use crate::branch::Branch;
 use crate::checksums::ChecksumReport;
@@ -28,8 +28,9 @@ use crate::raft_types::{
     VoteResponse,
 };
 use crate::rejoin::{LogPosition, MemberReport, RecordId, RecordReport, Waiver, get_epoch};
+use crate::repeats::{OutcomeRequest, OutcomeVote};
 use crate::replication::{Fragment, FragmentRequest, RelayedAppend, StripedAppend};
-use crate::transfer::{CheckpointOffer, ChunkRequest};
+use crate::transfer::{CheckpointOffer, ChunkRequest, DifferenceRequest, DifferenceResponse};
 
 /// The kind of traffic on a connection. Each has its own, so bulk data never delays a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,9 +41,9 @@ pub(crate) enum Lane {
     Replication,
     /// Commands for the leader, and entries from a relay.
     Forwarding,
-    /// Checkpoints and entries that a node fetches.
+    /// Rows and entries that a node fetches.
     CatchUp,
-    /// Fragments of large entries. Needs cluster version 2.
+    /// Fragments of large entries.
     Fragments,
 }
 
@@ -120,7 +121,6 @@ pub(crate) enum Request {
     },
     FetchCheckpointOffer,
     FetchChunk(ChunkRequest),
-    /// This and the following requests need cluster version 2.
     FetchChecksums,
     Ping,
     StripedAppend(StripedAppend),
@@ -131,48 +131,53 @@ pub(crate) enum Request {
         record_id: RecordId,
     },
     FetchRecordReport,
-    /// Does the same as `Describe`. It needs a build with cluster version 3, at any cluster version.
     DescribeWithDetails,
-    /// Tells a node that its log has forked from that of the sender. It needs the same build.
+    /// Tells a node that its log has forked from that of the sender.
     ReportFork(Box<(NodeDescription, NodeDetails)>),
-    /// Does the steps of a change that leave the voters unchanged. It needs cluster version 3.
+    /// Does the steps of a change that leave the voters unchanged.
     PrepareMembershipChange(MembershipChange),
-    /// Tells a node that `epoch` will recover all of its committed entries. It needs a build with
-    /// cluster version 3.
+    /// Tells a node that `epoch` will recover all of its committed entries.
     PrepareEpoch {
         epoch: u32,
     },
-    /// Needs cluster version 3.
     FetchFreeMemory,
-    /// Asks the leader for the stored size of rows. It needs cluster version 3.
+    /// Asks the leader for the stored size of rows.
     MeasureRows {
         collection: String,
         ids: Vec<String>,
     },
-    /// Precedes `Waive`. This and the next request need a build with cluster version 3.
+    /// Precedes `Waive`.
     StoreRecoveredLog(RecoveredLog),
     /// Asks what the epoch that follows `epoch` in the node's log has recovered.
     FetchRecoveredLog {
         epoch: u32,
     },
-    /// Asks the leader whether a quorum has `needed_bytes` of free memory. It needs cluster version 3.
+    /// Asks the leader whether a quorum has `needed_bytes` of free memory.
     FindMemoryShortage {
         needed_bytes: u64,
     },
-    /// Asks a node to store that this entry is committed. It needs a build with cluster version 3.
+    /// Asks a node to store that this entry is committed.
     FlushCommit(LogId),
-    /// Tells a follower that the log of its leader has forked. It needs the same build.
+    /// Tells a follower that the log of its leader has forked.
     StopFollower {
         leader: ReplicaId,
         term: u64,
     },
-    /// Carries the seeds of the node at `url`, which has started. It needs the same build.
+    /// Carries the seeds of the node at `url`, which has started.
     StoreNodeReport {
         url: String,
         report: NodeReport,
     },
-    /// Asks the leader for the number of collections. It needs cluster version 3.
+    /// Asks the leader for the number of collections.
     CountCollections,
+    /// Needs cluster version 4.
+    FetchOutcomes(OutcomeRequest),
+    /// Like `Forward`, with the arrivals of some commands. It needs a build with cluster version 4.
+    ForwardWithPositions(CommandBatch, CommandPositions),
+    /// Asks for the present position of the node's log. It needs a build with cluster version 4.
+    FetchPosition,
+    /// Needs cluster version 4.
+    Difference(DifferenceRequest),
 }
 
 /// The body of an envelope.
@@ -196,6 +201,7 @@ impl Message for Result<Response, RequestError> {
             Ok(Response::Vote(response)) => &response.vote,
             Ok(Response::Entries(Some(request))) => &request.vote,
             Ok(Response::CheckpointOffer(offer)) => &offer.vote,
+            Ok(Response::Difference(DifferenceResponse::Offer(offer))) => &offer.vote,
             _ => return None,
         };
         Some(get_epoch(vote.leader_id.term))
@@ -253,11 +259,8 @@ pub(crate) enum Response {
     HigherVote(Vote),
     Vote(VoteResponse),
     TransferLeader(TransferLeaderResponse<Types>),
-    /// Stands for `Committed` at cluster version 1.
-    CommittedV1 {
-        epoch: u32,
-        results: Vec<Result<Timestamp, Error>>,
-    },
+    /// Holds the position of a reply of cluster version 1.
+    RetiredCommitted,
     Confirmed(Confirmation),
     Rejoined(LogPosition),
     Description(NodeDescription),
@@ -271,11 +274,11 @@ pub(crate) enum Response {
         epoch: u32,
         results: CommandResults,
     },
-    Checksums(ChecksumReport),
+    /// Holds the position of a reply of cluster version 2.
+    RetiredChecksums,
     Health(NodeHealth),
     RecordReport(RecordReport),
-    /// Stands for `Checksums` from cluster version 3.
-    ChecksumsWithDetails {
+    Checksums {
         report: ChecksumReport,
         /// Whether the rows are an unverified copy.
         is_unverified: bool,
@@ -292,35 +295,18 @@ pub(crate) enum Response {
     /// A voter and its free bytes, or `None` if a quorum has enough.
     MemoryShortage(Option<(ReplicaId, u64)>),
     CollectionCount(usize),
+    Outcomes(Vec<OutcomeVote>),
+    /// Stands for `Committed` from cluster version 4.
+    CommittedInTerm {
+        epoch: u32,
+        term: u32,
+        results: CommandResults,
+    },
+    Position(LogTime),
+    Difference(DifferenceResponse),
 }
 
 impl Response {
-    /// Returns the reply to [`Request::Forward`] that every node at `version` can decode.
-    pub(crate) fn from_results(
-        version: ClusterVersion,
-        epoch: u32,
-        results: CommandResults,
-    ) -> Self {
-        if version > ClusterVersion::V1 {
-            return Self::Committed { epoch, results };
-        }
-        let results = Vec::from_iter(results.into_iter().map(|result| Ok(result?.timestamp)));
-        Self::CommittedV1 { epoch, results }
-    }
-
-    /// Converts a reply of cluster version 1 to its current form.
-    pub(crate) fn upgrade(self) -> Self {
-        let Self::CommittedV1 { epoch, results } = self else {
-            return self;
-        };
-        let results = Vec::from_iter(
-            results
-                .into_iter()
-                .map(|result| Ok(CommandOutcome::new(result?, None))),
-        );
-        Self::Committed { epoch, results }
-    }
-
     pub(crate) fn from_append_result(result: AppendResult<Types>) -> Self {
         match result {
             Ok(log_id) => Self::Matched(log_id),
@@ -380,7 +366,7 @@ pub(crate) struct NodeDescription {
     pub(crate) has_data: bool,
 }
 
-/// What a build with cluster version 3 adds to its [`NodeDescription`].
+/// What the answer to [`Request::DescribeWithDetails`] adds to a [`NodeDescription`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct NodeDetails {
     /// The last entry that it has and knows to be committed.
@@ -394,7 +380,7 @@ pub(crate) struct NodeDetails {
     pub(crate) log_epochs: BTreeSet<u32>,
     /// Whether its log may lack entries that it has acknowledged.
     pub(crate) has_missing_entries: bool,
-    pub(crate) is_diverged: bool,
+    pub(crate) is_log_forked: bool,
     /// A random id if its start found neither a checkpoint nor a log entry, and else 0.
     pub(crate) empty_start_id: u64,
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tidegate_core::{BuildVersion, ClusterVersion};
 use tokio::io::AsyncReadExt;
 
 use tokio::sync::mpsc;
@@ -16,7 +15,6 @@ use tokio_util::sync::DropGuard;
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
 use super::tls::PeerTls;
-use crate::branch::must_withhold_report;
 use crate::context::Context;
 use crate::host::Socket;
 use crate::replication::{RelayFetcher, assemble_append, receive_fragment};
@@ -69,10 +67,14 @@ async fn accept(
     stream: Box<dyn Socket>,
 ) -> io::Result<(Link, Box<dyn Socket>)> {
     let mut socket = accept_socket(context.tls.as_ref(), stream).await?;
-    let (greeting, peer_build) = link::read_greeting(&mut socket, &context).await?;
+    let (greeting, peer_build, cluster_id) = link::read_greeting(&mut socket, &context).await?;
     link::write_greeting(&mut socket, &context, greeting.lane).await?;
     link::check_peer_build(&context, &peer_build)?;
-    context.record_caller(greeting.url);
+    let is_own_cluster = cluster_id.is_some() && cluster_id == context.identity.get_cluster_id();
+    context
+        .callers
+        .lock()
+        .record_caller(greeting.url, is_own_cluster);
     let link = Link {
         context,
         peer: greeting.replica,
@@ -88,7 +90,8 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
     let (reply_sender, reply_queue) = mpsc::unbounded_channel();
     let fetcher = RelayFetcher::default();
     let dispatch = async {
-        let requests = (link.receive::<Request>(reader))
+        let requests = link
+            .receive::<Request>(reader)
             .try_filter_map(|envelope| std::future::ready(Ok(intercept_request(link, envelope))))
             .map_ok(|envelope| complete_append(link, &fetcher, envelope).map(Ok))
             .try_buffered(MAX_INCOMPLETE_APPENDS);
@@ -176,51 +179,9 @@ async fn handle_envelope(
         link.context.admission_wakeup.notify_one();
         return (envelope.id, Err(RequestError::OtherCluster));
     }
-    if link.is_from_other_branch(&envelope)
-        || (matches!(envelope.body, Request::Describe)
-            && link.peer_build.max_cluster_version < ClusterVersion::V3.to_number()
-            && Box::pin(must_withhold_report(&link.context, link.peer)).await)
-    {
+    if link.is_from_other_branch(&envelope) {
         return (envelope.id, Err(RequestError::OtherCluster));
-    }
-    if let Some(request) = find_implied_request(&envelope.body, &link.peer_build)
-        && let Err(error) = Box::pin(service::handle_request(&link.context, request)).await
-    {
-        return (envelope.id, Err(error));
     }
     let reply = service::handle_request(&link.context, envelope.body).await;
     (envelope.id, reply)
-}
-
-/// Returns the request that must precede `request`, if `sender_build` is too old to have sent it.
-fn find_implied_request(request: &Request, sender_build: &BuildVersion) -> Option<Request> {
-    match request {
-        Request::Waive(waiver)
-            if sender_build.max_cluster_version < ClusterVersion::V3.to_number() =>
-        {
-            Some(Request::PrepareEpoch {
-                epoch: waiver.epoch,
-            })
-        }
-        _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::rejoin::Waiver;
-
-    #[test]
-    fn only_the_waiver_of_an_earlier_release_prepares_its_epoch() {
-        let request = Request::Waive(Waiver {
-            members: [2].into(),
-            epoch: 7,
-        });
-        let mut build = BuildVersion::get_current();
-        assert!(find_implied_request(&request, &build).is_none());
-        build.max_cluster_version = ClusterVersion::V2.to_number();
-        let implied = find_implied_request(&request, &build);
-        assert!(matches!(implied, Some(Request::PrepareEpoch { epoch: 7 })));
-    }
 }

@@ -45,7 +45,8 @@ impl PeerTls {
         #[allow(deprecated)]
         let mut provider = rustls::crypto::ring::default_provider();
         // The leader encrypts every write once for each follower, and AES-128 is the cheapest.
-        (provider.cipher_suites)
+        provider
+            .cipher_suites
             .retain(|suite| suite.suite() == rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
         let provider = Arc::new(provider);
 

@@ -159,16 +159,23 @@ impl Frame {
     /// Returns each entry's record with its offset from the start of the frame.
     pub(super) fn iter_records(&self) -> impl Iterator<Item = (EntryRecord, u64)> {
         let first_offset = self.entries_offset as u64;
-        (self.table.records.iter()).scan(first_offset, |next_offset, record| {
-            let offset = *next_offset;
-            *next_offset += u64::from(record.length);
-            Some((*record, offset))
-        })
+        self.table
+            .records
+            .iter()
+            .scan(first_offset, |next_offset, record| {
+                let offset = *next_offset;
+                *next_offset += u64::from(record.length);
+                Some((*record, offset))
+            })
     }
 
     /// Returns the end of the log that the frame describes.
     pub(super) fn get_last_log_id(&self) -> Option<LogId> {
-        (self.table.records.last().map(|record| record.log_id)).or(self.table.previous)
+        self.table
+            .records
+            .last()
+            .map(|record| record.log_id)
+            .or(self.table.previous)
     }
 
     /// Returns the length of the frame with its padding.

@@ -28,7 +28,8 @@ pub(super) struct Location {
 impl Location {
     /// It blocks on the disk, and overwrites `buffer`.
     pub(super) fn read_entry(&self, buffer: &mut Vec<u8>) -> io::Result<Entry> {
-        (self.segment).read(buffer, self.offset, self.record.length as usize)?;
+        self.segment
+            .read(buffer, self.offset, self.record.length as usize)?;
         self.record.decode(buffer)
     }
 }
@@ -79,7 +80,9 @@ impl EntryIndex {
     pub(super) fn list_epochs(&self) -> Vec<u32> {
         let get_slot_epoch = |slot: &Slot| get_epoch(get_term(&slot.log_id));
         let find_next_epoch = |&epoch: &u32| {
-            let offset = (self.slots).partition_point(|slot| get_slot_epoch(slot) <= epoch);
+            let offset = self
+                .slots
+                .partition_point(|slot| get_slot_epoch(slot) <= epoch);
             self.slots.get(offset).map(get_slot_epoch)
         };
         std::iter::successors(self.slots.front().map(get_slot_epoch), find_next_epoch).collect()
@@ -122,15 +125,20 @@ impl EntryIndex {
         };
     }
 
-    /// Returns the entries that are not on disk, and the id before them.
-    pub(super) fn get_unflushed(&self) -> (Option<LogId>, Vec<Entry>) {
-        let flushed_count = self.count_flushed_slots();
-        let previous = match flushed_count.checked_sub(1) {
+    pub(super) fn get_last_flushed(&self) -> Option<LogId> {
+        match self.count_flushed_slots().checked_sub(1) {
             Some(offset) => Some(self.slots[offset].log_id),
             None => self.purged,
-        };
-        let unflushed = self.slots.range(flushed_count..);
-        (previous, unflushed.flat_map(|s| s.cached.clone()).collect())
+        }
+    }
+
+    /// Returns the entries that are not on disk, and the id before them.
+    pub(super) fn get_unflushed(&self) -> (Option<LogId>, Vec<Entry>) {
+        let unflushed = self.slots.range(self.count_flushed_slots()..);
+        (
+            self.get_last_flushed(),
+            unflushed.flat_map(|s| s.cached.clone()).collect(),
+        )
     }
 
     /// Makes the next frame repeat the entries from `first_index` on. It reads those that are not

@@ -19,7 +19,9 @@ struct UnreadableLog(String);
 
 /// Returns whether [`WalOptions::peer_log`] can resolve `error`.
 pub(crate) fn is_unreadable_log(error: &io::Error) -> bool {
-    (error.get_ref()).is_some_and(|error| error.is::<UnreadableLog>())
+    error
+        .get_ref()
+        .is_some_and(|error| error.is::<UnreadableLog>())
 }
 
 /// Fails if `log`, which is in the state `current`, has lost entries that no peer can have, or has
@@ -43,7 +45,9 @@ pub(super) fn record_loss(
     if !(is_damaged || log.has_lost_tail || is_record_ahead) {
         return Ok(());
     }
-    let named_last_log = (log.named_entries.last_log)
+    let named_last_log = log
+        .named_entries
+        .last_log
         .max(recorded.and_then(|state| state.last_log))
         .max(current.last_log);
     if let Some(error) = &log.read_error {

@@ -21,11 +21,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::JoinHandle;
 
 use parking_lot::{Condvar, Mutex};
 use tidegate_core::ClusterVersion;
+use tidegate_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use self::frame::HardState;
@@ -34,6 +35,7 @@ pub(crate) use self::loss::is_unreadable_log;
 pub(crate) use self::peer_logs::{PeerLog, fetch_peer_log};
 pub(crate) use self::record_file::RecordFile;
 use self::writer::Writer;
+use crate::arrival::ReceiptTimes;
 use crate::faults::LogFaults;
 use crate::raft_types::{Entry, LogId, StoredMembership, Vote, to_position};
 use crate::rejoin::{Fence, FlushedState};
@@ -72,6 +74,8 @@ struct State {
     fence: Option<Fence>,
     index: EntryIndex,
     callbacks: Vec<FlushCallback>,
+    requested_flush_count: u64,
+    completed_flush_count: u64,
     seal_requests: Vec<oneshot::Sender<SealedPaths>>,
     /// The next frame repeats the entries from this index on.
     first_rewritten_index: Option<u64>,
@@ -84,6 +88,9 @@ struct Shared {
     state: Mutex<State>,
     flush_requested: Condvar,
     record_file: Option<Arc<RecordFile>>,
+    /// The store whose rows are prefetched for appended entries.
+    store: OnceLock<Weak<Store>>,
+    receipt_times: OnceLock<Arc<ReceiptTimes>>,
 }
 
 /// A handle to the open log. Clones share it.
@@ -109,6 +116,16 @@ impl Drop for WalGuard {
 }
 
 impl Wal {
+    /// Makes every later append record its time in `times`.
+    pub(crate) fn record_receipts(&self, times: &Arc<ReceiptTimes>) {
+        self.shared.receipt_times.get_or_init(|| Arc::clone(times));
+    }
+
+    /// Makes every later append prefetch the rows of `store` that its entries update.
+    pub(crate) fn enable_prefetch(&self, store: &Arc<Store>) {
+        self.shared.store.get_or_init(|| Arc::downgrade(store));
+    }
+
     /// Opens or creates the log. It blocks on the disk.
     pub(crate) fn open(options: WalOptions) -> io::Result<(Self, WalGuard)> {
         let directory = &options.directory;
@@ -136,6 +153,8 @@ impl Wal {
                 fence,
                 index: log.index,
                 callbacks: Vec::new(),
+                requested_flush_count: 0,
+                completed_flush_count: 0,
                 seal_requests: Vec::new(),
                 first_rewritten_index: None,
                 is_sole_voter: true,
@@ -143,6 +162,8 @@ impl Wal {
             }),
             flush_requested: Condvar::new(),
             record_file: options.record_file.clone(),
+            store: OnceLock::new(),
+            receipt_times: OnceLock::new(),
         });
         let writer = Writer::create(shared.clone(), options, log.segments)?;
         let thread = if let Some(simulator) = crate::host::get_simulator() {
@@ -166,6 +187,11 @@ impl Wal {
     /// Sets the cluster id, which becomes durable with the next flush.
     pub(crate) fn set_cluster_id(&self, cluster_id: u64) {
         self.shared.state.lock().hard_state.cluster_id = Some(cluster_id);
+    }
+
+    /// Returns the last entry that has been purged.
+    pub(crate) fn get_purged(&self) -> Option<LogId> {
+        self.shared.state.lock().index.get_purged()
     }
 
     pub(crate) fn get_vote(&self) -> Option<Vote> {
@@ -203,6 +229,16 @@ impl Wal {
         self.shared.state.lock().index.get_last()
     }
 
+    pub(crate) fn get_last_flushed(&self) -> Option<LogId> {
+        self.shared.state.lock().index.get_last_flushed()
+    }
+
+    /// Returns the sequence number of the oldest requested flush that is not complete.
+    pub(crate) fn find_pending_flush(&self) -> Option<u64> {
+        let state = self.shared.state.lock();
+        Some(state.completed_flush_count).filter(|&count| count < state.requested_flush_count)
+    }
+
     /// Returns the id at `index` if the entry is retained or is the last purged one.
     pub(crate) fn get_log_id(&self, index: u64) -> Option<LogId> {
         self.shared.state.lock().index.get_log_id(index)
@@ -225,12 +261,21 @@ impl Wal {
 
     /// Returns the newest entry that at least `retained_bytes` of log follow.
     pub(crate) fn find_last_excess_entry(&self, retained_bytes: u64) -> Option<LogId> {
-        (self.shared.state.lock().index).find_last_excess_entry(retained_bytes)
+        self.shared
+            .state
+            .lock()
+            .index
+            .find_last_excess_entry(retained_bytes)
     }
 
     /// Returns the retained entries in `range`, stopping once they reach `max_bytes`.
     pub(crate) async fn read(&self, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
-        let sources = (self.shared.state.lock().index).find_entries(range, max_bytes);
+        let sources = self
+            .shared
+            .state
+            .lock()
+            .index
+            .find_entries(range, max_bytes);
         if matches!(sources.first(), Some(EntrySource::Disk(_))) {
             crate::host::spawn_blocking(|| load_entries(sources)).await?
         } else {
@@ -294,6 +339,7 @@ impl Wal {
             return callback(Err(io::Error::other("the log is closed")));
         }
         state.callbacks.push(callback);
+        state.requested_flush_count += 1;
         drop(state);
         self.shared.flush_requested.notify_one();
     }

@@ -1,4 +1,8 @@
 //! Finds out whether the peers have every committed entry of a log that this node cannot read.
+//!
+//! Until they do, the node changes nothing and answers no peer. It cuts its log and fetches the
+//! entries again only once half of the voters answer with logs that lack nothing, and the newest of
+//! those is in its epoch and reaches the last entry that its own files name.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +11,7 @@ use futures::future::join_all;
 
 use crate::admission::rank_description;
 use crate::context::Context;
-use crate::history::check_not_diverged;
+use crate::history::check_log_not_forked;
 use crate::rejoin::{LogPosition, get_epoch};
 use crate::transport::{NodeDescription, Peer};
 
@@ -31,11 +35,15 @@ impl PeerLog {
 /// Asks the members for their logs. Call it only while this node's log is closed, so that no two
 /// nodes count on each other's copy of an entry.
 pub(crate) async fn fetch_peer_log(context: &Arc<Context>) -> Option<PeerLog> {
-    check_not_diverged(context).ok()?;
+    check_log_not_forked(context).ok()?;
     let mut urls = BTreeSet::from_iter(context.list_caller_urls());
-    urls.extend(context.iter_peer_seeds().cloned());
+    urls.extend(context.list_peer_seeds());
     for node in describe_intact_nodes(context, &urls).await {
-        urls.extend((node.membership.nodes()).map(|(_, member)| member.url.clone()));
+        urls.extend(
+            node.membership
+                .nodes()
+                .map(|(_, member)| member.url.clone()),
+        );
     }
     find_peer_log(&describe_intact_nodes(context, &urls).await)
 }
@@ -48,7 +56,7 @@ async fn describe_intact_nodes(
     let describe = async |url: &String| {
         let peer = Peer::at_url(context, url);
         let (node, details) = peer.describe_with_details().await.ok()?;
-        (details.is_none_or(|details| !details.has_missing_entries)).then_some(node)
+        (!details.has_missing_entries).then_some(node)
     };
     let nodes = join_all(urls.iter().map(describe)).await;
     nodes.into_iter().flatten().collect()
@@ -63,7 +71,11 @@ fn find_peer_log(nodes: &[NodeDescription]) -> Option<PeerLog> {
             && listed.is_some_and(|listed| listed.url == node.member.url)
     };
     let replicas = BTreeSet::from_iter(nodes.iter().filter(has_log).map(|n| n.member.replica));
-    let intersects_quorums = (newest.membership.membership().get_joint_config().iter())
+    let intersects_quorums = newest
+        .membership
+        .membership()
+        .get_joint_config()
+        .iter()
         .all(|voters| 2 * voters.intersection(&replicas).count() >= voters.len());
     intersects_quorums.then_some(PeerLog {
         cluster_id: newest.cluster_id?,

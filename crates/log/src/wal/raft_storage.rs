@@ -8,6 +8,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 
 use super::{MAX_READ_BYTES, Wal};
+use crate::prefetch::prefetch_rows;
 use crate::raft_types::{Entry, LogId, Types, Vote, get_rejoining_replica};
 
 impl RaftLogReader<Types> for Wal {
@@ -72,8 +73,15 @@ impl RaftLogStorage<Types> for Wal {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
+        let mut entries = entries.into_iter().peekable();
+        if let Some((times, first)) = self.shared.receipt_times.get().zip(entries.peek()) {
+            times.record_append(first.log_id.index, crate::host::read_boot_time());
+        }
         let mut state = self.shared.state.lock();
         for entry in entries {
+            if let Some(store) = self.shared.store.get() {
+                prefetch_rows(store, &entry);
+            }
             if let Some((replica, record_id)) = get_rejoining_replica(&entry)
                 && let Some(record_file) = &self.shared.record_file
             {

@@ -2,6 +2,11 @@
 //! is never rolled back together with the data directory.
 //!
 //! A machine has one file for each advertised URL. Removing a file is always safe.
+//!
+//! The node writes its cluster id, term, last log position and fence after each flush of the log,
+//! and before it acknowledges that flush. At a start, the record proves that the disk is current if
+//! it matches the last flush in the log, or the one before, because the process can die between a
+//! flush and its record. Otherwise the node erases the fence, so another restart proves nothing either.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -147,7 +152,10 @@ impl RecordFile {
         let mut state = self.state.lock();
         if record_id.is_none() || state.content.confirmations.get(&peer) != record_id.as_ref() {
             state.content.confirmations.remove(&peer);
-            (state.revocation_counts.entry(peer)).and_modify(|count| *count += 1);
+            state
+                .revocation_counts
+                .entry(peer)
+                .and_modify(|count| *count += 1);
         }
         self.write_content(&state.content)
     }
@@ -184,7 +192,10 @@ fn read_content(path: &Path) -> Option<Content> {
 
 /// The parent is writable by all users, and a forged record would admit an old disk.
 fn create_private_directory(directory: &Path) -> io::Result<()> {
-    (DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
     let metadata = fs::symlink_metadata(directory)?;
     let is_owned = metadata.uid() == rustix::process::geteuid().as_raw();
     if !(metadata.is_dir() && is_owned && metadata.mode() & 0o077 == 0) {

@@ -73,8 +73,9 @@ pub(super) fn recover(
     let mut recent_states = [FlushedState::default(); 2];
     let flushed_end = EndFile::read_end(directory);
     let mut intact_location = None;
-    // Whether the last frame is the one that the end file names, and a block of zeros follows it.
-    let mut has_zeros_at_end = false;
+    // Whether the last frame is the one that the end file names, and a block of zeros follows it
+    // or the log was closed there.
+    let mut is_end_proven = false;
     for segment in Segment::open_all(directory)? {
         let segment = Arc::new(segment);
         // A killed process may have left frames that are readable but not durable.
@@ -83,10 +84,10 @@ pub(super) fn recover(
         let mut end_index = 0;
         let mut offset = 0;
         let mut recorded_end_offset = None;
-        has_zeros_at_end = false;
+        is_end_proven = false;
         while offset + BLOCK_BYTES as u64 <= file_length {
             let frame = read_frame(&segment, offset, file_length, &mut buffer);
-            has_zeros_at_end |= recorded_end_offset == Some(offset)
+            is_end_proven |= recorded_end_offset == Some(offset)
                 && frame.is_ok()
                 && buffer.iter().all(|&byte| byte == 0);
             let Some(frame) = log.accept_read_error(&segment, frame)? else {
@@ -101,11 +102,14 @@ pub(super) fn recover(
                     &segment,
                     verify_entries(&segment, offset, &frame, &mut buffer),
                 )?;
-            has_zeros_at_end = false;
+            is_end_proven = false;
             if is_intact {
                 intact_location = Some((segment.sequence, offset));
                 if flushed_end.as_ref().map(|end| end.frame_location) == intact_location {
                     recorded_end_offset = Some(offset + frame.get_length());
+                    is_end_proven = flushed_end.is_some_and(|end| {
+                        end.is_final && end.last_log == frame.get_last_log_id().map(to_position)
+                    });
                 }
                 log.has_unreadable_tail = false;
             }
@@ -127,8 +131,8 @@ pub(super) fn recover(
         }
         log.segments.push(SealedSegment { segment, end_index });
     }
-    // Frames are contiguous, so none was flushed behind those zeros.
-    log.has_unreadable_tail &= !has_zeros_at_end;
+    // Frames are contiguous, so none was flushed behind that end.
+    log.has_unreadable_tail &= !is_end_proven;
     // Every start writes a frame before any checkpoint, so the files have been removed.
     log.has_lost_entries |= log.segments.is_empty() && checkpoint.is_some();
     if !log.index.contains(checkpoint) {

@@ -226,7 +226,9 @@ fn open_with_record(root: &Path, name: &str) -> (Wal, WalGuard) {
     };
     let directory = root.join("records");
     let options = WalOptions {
-        record_file: (RecordFile::open(&directory, &member, &root.join(name)).ok()).map(Arc::new),
+        record_file: RecordFile::open(&directory, &member, &root.join(name))
+            .ok()
+            .map(Arc::new),
         ..make_options(&root.join(name), None)
     };
     Wal::open(options).unwrap()
@@ -364,7 +366,11 @@ async fn an_unreadable_last_block_is_a_loss_and_not_a_torn_write() {
     })
     .unwrap();
     assert_eq!(read_log_ids(&wal).await, [make_log_id(1, 0)]);
-    assert!((crate::markers::Marker::MissingEntries.is_present(directory.path())).unwrap());
+    assert!(
+        crate::markers::Marker::MissingEntries
+            .is_present(directory.path())
+            .unwrap()
+    );
 }
 
 fn make_peer_log(cluster_id: u64, term: u64, index: u64) -> Option<PeerLog> {
@@ -512,4 +518,28 @@ async fn an_unreadable_block_is_unused_only_behind_zeros_at_the_recorded_end() {
             "{recorded_block}, {zeroed_block:?}, {unreadable_block}"
         );
     }
+}
+
+#[tokio::test]
+async fn an_orderly_close_shows_the_later_blocks_of_only_its_segment_to_be_unused() {
+    let directory = tempfile::tempdir().unwrap();
+    let end_path = directory.path().join(end_file::END_FILE_NAME);
+    let open_with_bad_block = |sequence, block| {
+        segment::UNREADABLE_LOCATION.set(Some((sequence, block * frame::BLOCK_BYTES as u64)));
+        open_wal(directory.path(), None)
+    };
+    let (mut wal, guard) = open_wal(directory.path(), None).unwrap();
+    // Blocks 1 to 3 hold the entries.
+    append_flushed(&mut wal, 1, 0..3).await;
+    drop(guard);
+    let end_content = fs::read(&end_path).unwrap();
+    assert!(open_with_bad_block(0, 3).is_err_and(|error| is_unreadable_log(&error)));
+    let (mut wal, guard) = open_with_bad_block(0, 4).unwrap();
+    assert_eq!(read_log_ids(&wal).await.len(), 3);
+
+    // A power loss undoes the later writes to the end file.
+    append_flushed(&mut wal, 1, 3..4).await;
+    drop(guard);
+    fs::write(&end_path, end_content).unwrap();
+    assert!(open_with_bad_block(1, 1).is_err_and(|error| is_unreadable_log(&error)));
 }

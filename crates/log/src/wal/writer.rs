@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use openraft::LogIdOptionExt;
@@ -24,6 +24,7 @@ const SMALL_FRAME_BYTES: u64 = 16 << 10;
 const EXTENSION_BYTES: u64 = 1 << 20;
 /// At a high write rate, each checkpoint releases about this many segments at once.
 const MAX_REUSABLE_COUNT: usize = 4;
+const FAULT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A segment that is no longer written.
 pub(super) struct SealedSegment {
@@ -36,6 +37,7 @@ pub(super) struct Writer {
     shared: Arc<Shared>,
     options: WalOptions,
     end_file: EndFile,
+    flushed_end: Option<FlushedEnd>,
     sealed: VecDeque<SealedSegment>,
     active: Arc<Segment>,
     active_length: u64,
@@ -69,6 +71,7 @@ impl Writer {
         let mut writer = Self {
             shared,
             end_file,
+            flushed_end: None,
             options,
             sealed: sealed.into(),
             allocated_length: active.file.metadata()?.len(),
@@ -93,7 +96,13 @@ impl Writer {
             let callbacks = mem::take(&mut state.callbacks);
             drop(state);
             if callbacks.is_empty() {
+                if let Err(error) = self.mark_final_end() {
+                    tracing::debug!(%error, "cannot record the end of the closed log");
+                }
                 return;
+            }
+            while self.is_stalled() && !self.shared.state.lock().is_closed {
+                std::thread::sleep(FAULT_POLL_INTERVAL);
             }
             self.flush(callbacks);
             self.failure = self.failure.take().or_else(|| self.extend_segment().err());
@@ -108,6 +117,9 @@ impl Writer {
             if state.is_closed {
                 return;
             }
+            if self.is_stalled() {
+                continue;
+            }
             let callbacks = mem::take(&mut state.callbacks);
             drop(state);
             if !callbacks.is_empty() {
@@ -116,10 +128,27 @@ impl Writer {
         }
     }
 
+    /// Lets the next start ignore unreadable blocks after the last frame.
+    fn mark_final_end(&self) -> io::Result<()> {
+        let (Some(end), None) = (self.flushed_end, &self.failure) else {
+            return Ok(());
+        };
+        self.end_file.write_end(FlushedEnd {
+            is_final: true,
+            ..end
+        })?;
+        self.end_file.sync()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.options.faults.borrow().is_disk_stalled
+    }
+
     /// After one failure every request fails, because a later fsync can succeed although the
     /// failed write's data is gone.
     fn flush(&mut self, callbacks: Vec<FlushCallback>) {
         self.failure = self.failure.take().or_else(|| self.write_frame().err());
+        self.shared.state.lock().completed_flush_count += callbacks.len() as u64;
         for callback in callbacks {
             callback(match &self.failure {
                 Some(error) => Err(io::Error::new(error.kind(), error.to_string())),
@@ -170,10 +199,12 @@ impl Writer {
         }
         written?;
         let last_log_id = frame.get_last_log_id();
-        self.end_file.write_end(FlushedEnd {
-            frame_location: (self.active.sequence, offset),
-            last_log: last_log_id.map(to_position),
-        })?;
+        self.end_file
+            .write_end(*self.flushed_end.insert(FlushedEnd {
+                frame_location: (self.active.sequence, offset),
+                last_log: last_log_id.map(to_position),
+                is_final: false,
+            }))?;
         if is_sole_voter {
             self.end_file.sync()?;
         }
@@ -182,7 +213,11 @@ impl Writer {
         }
         let (bytes, flush_us) = (self.buffer.len(), started_at.elapsed().as_micros());
         tracing::trace!(target: TIMING_TARGET, bytes, flush_us);
-        (self.shared.state.lock().index).mark_flushed(&frame, &self.active, offset);
+        self.shared
+            .state
+            .lock()
+            .index
+            .mark_flushed(&frame, &self.active, offset);
 
         if rewritten_index.is_some() {
             self.release_sealed_entries(previous.next_index());
@@ -221,7 +256,9 @@ impl Writer {
         if requests.is_empty() {
             return Ok(());
         }
-        (self.reusable.drain(..)).try_for_each(|segment| fs::remove_file(segment.path))?;
+        self.reusable
+            .drain(..)
+            .try_for_each(|segment| fs::remove_file(segment.path))?;
         self.start_segment()?;
         self.first_reusable_sequence = self.active.sequence;
         // Entries that were truncated must not keep their segment.

@@ -9,10 +9,10 @@ use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
 
 use crate::harness::*;
 
-const ROW_ID: &str = "note";
+pub const ROW_ID: &str = "note";
 
 /// Stops `node` after a final checkpoint.
-async fn shut_down(node: &Node) {
+pub async fn shut_down(node: &Node) {
     node.get_log().shutdown().await;
     node.stop();
 }
@@ -23,7 +23,7 @@ fn delete_stored_row(node: &Node) {
 }
 
 /// Like [`delete_stored_row`], but invalidates the saved checksum, so the start finds no mismatch.
-fn delete_stored_row_and_checksum(node: &Node) {
+pub fn delete_stored_row_and_checksum(node: &Node) {
     rewrite_checkpoint_without_row(node, |log_state| log_state.truncate(log_state.len() - 1));
 }
 
@@ -40,7 +40,9 @@ fn rewrite_checkpoint_without_id(node: &Node, id: &str, change_log_state: fn(&mu
         collection: snapshot.find_table(COLLECTION).unwrap().get_collection().id,
         effect: Effect::Delete(id),
     };
-    (writer.apply_resolved(change.timestamp, &[change], 0)).unwrap();
+    writer
+        .apply_resolved(change.timestamp, &[change], 0)
+        .unwrap();
     let mut log_state = store.get_checkpoint().unwrap().log_state.clone();
     change_log_state(&mut log_state);
     writer.write_checkpoint(log_state).unwrap();
@@ -50,14 +52,14 @@ fn get_state(node: &Node) -> ChecksumState {
     node.get_log().get_checksum_state()
 }
 
-async fn wait_for_state(node: &Node, expected: ChecksumState) {
+pub async fn wait_for_state(node: &Node, expected: ChecksumState) {
     wait_until(&format!("state {expected:?}"), || {
         get_state(node) == expected
     })
     .await;
 }
 
-async fn start_cluster() -> Cluster {
+pub async fn start_cluster() -> Cluster {
     let cluster = Cluster::start(3, |_| {}).await;
     cluster.nodes[0].upsert(ROW_ID).await;
     cluster.wait_until_converged().await;
@@ -70,7 +72,7 @@ pub async fn list_nodes(cluster: &Cluster) -> [&Node; 3] {
     [0, 1, 2].map(|index| &cluster.nodes[order[index]])
 }
 
-fn block_link(node: &Node, peer: &Node) {
+pub fn block_link(node: &Node, peer: &Node) {
     node.block_peers([peer.config.member.replica as usize]);
 }
 
@@ -86,26 +88,60 @@ pub async fn truncate_logs(running_nodes: [&Node; 2]) {
 
 fn get_disputing_state(node: &Node) -> ChecksumState {
     match node.get_log().has_load_mismatch() {
-        true => Divergent,
+        true => ChecksumMismatch,
         false => Disputed,
     }
 }
 
 /// Returns an intact and a damaged replica in a dispute, and a stopped one that needs a checkpoint.
-async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
+pub async fn create_dispute(cluster: &Cluster, damage_rows: fn(&Node)) -> [&Node; 3] {
     let [intact, damaged, lagging] = list_nodes(cluster).await;
-    block_link(lagging, damaged);
+    // After a final checkpoint it replays nothing, so it has no sample that could settle the dispute.
+    shut_down(lagging).await;
+    truncate_logs([intact, damaged]).await;
     shut_down(damaged).await;
     damage_rows(damaged);
     damaged.start();
-    wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
-    lagging.block_peers(0..3);
-    truncate_logs([intact, damaged]).await;
-    // After a final checkpoint it replays nothing, so it has no sample that could settle the dispute.
-    shut_down(lagging).await;
     wait_for_state(intact, Disputed).await;
     wait_for_state(damaged, get_disputing_state(damaged)).await;
     [intact, damaged, lagging]
+}
+
+#[tokio::test]
+async fn a_stopped_replica_settles_a_dispute_after_a_purge_and_the_death_of_one_side() {
+    for is_survivor_intact in [true, false] {
+        let cluster = start_cluster().await;
+        let [intact, damaged, stopped] = list_nodes(&cluster).await;
+        shut_down(stopped).await;
+        shut_down(damaged).await;
+        delete_stored_row_and_checksum(damaged);
+        damaged.start();
+        intact.upsert("other").await;
+        for node in [intact, damaged] {
+            wait_for_state(node, Disputed).await;
+            let error = node
+                .get_log()
+                .purge_files(Duration::ZERO)
+                .await
+                .unwrap_err();
+            assert!(error.to_string().contains("dispute"), "{error}");
+        }
+        let [survivor, dead] = match is_survivor_intact {
+            true => [intact, damaged],
+            false => [damaged, intact],
+        };
+        dead.stop();
+        stopped.start();
+        survivor.upsert("later").await;
+        wait_until("the replay", || stopped.has_row("later")).await;
+        assert!(stopped.has_row(ROW_ID));
+        if !is_survivor_intact {
+            wait_for_state(stopped, Disputed).await;
+        } else {
+            wait_for_state(intact, Consistent).await;
+            intact.get_log().purge_files(Duration::ZERO).await.unwrap();
+        }
+    }
 }
 
 #[tokio::test]
@@ -114,8 +150,8 @@ async fn a_dispute_outlasts_silence_and_a_restart_and_ends_when_a_disk_is_emptie
 }
 
 #[tokio::test]
-async fn a_dispute_outlasts_silence_also_if_the_opponent_has_a_load_mismatch() {
-    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row, Divergent).await;
+async fn a_dispute_outlasts_silence_also_if_the_mismatched_peer_has_a_load_mismatch() {
+    assert_dispute_lasts_until_disk_is_emptied(delete_stored_row, ChecksumMismatch).await;
 }
 
 async fn assert_dispute_lasts_until_disk_is_emptied(
@@ -186,7 +222,7 @@ async fn a_divergent_replica_serves_after_a_restart_only_if_a_majority_has_its_r
 
     shut_down(damaged).await;
     damaged.start();
-    assert_eq!(get_state(damaged), Divergent);
+    assert_eq!(get_state(damaged), ChecksumMismatch);
     let is_replaceable = async { damaged.get_log().wait_until_replaceable().await };
     tokio::time::timeout(TIMEOUT, is_replaceable).await.unwrap();
 
@@ -222,7 +258,7 @@ async fn a_copy_and_its_source_outvote_a_replica_that_loaded_other_rows_than_it_
     wait_until("the state transfer", || receiver.has_row("other")).await;
     damaged.start();
     wait_until_replaceable(damaged).await;
-    assert_ne!(get_state(source), Divergent);
+    assert_ne!(get_state(source), ChecksumMismatch);
 }
 
 #[tokio::test]
@@ -269,7 +305,7 @@ async fn a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused() {
 }
 
 #[tokio::test]
-async fn a_disputed_replica_sends_no_checkpoint_while_its_opponent_is_stopped() {
+async fn a_disputed_replica_sends_no_checkpoint_while_its_mismatched_peer_is_stopped() {
     let cluster = start_cluster().await;
     let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     shut_down(intact).await;
@@ -322,9 +358,12 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
     wait_until("a leader", || node.get_log().get_leader().is_some()).await;
     let error = node.try_upsert("other").await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);
-    assert!(error.message.contains("docs/checksums.md"), "{error}");
+    assert!(
+        error.message.contains("docs/internals/checksums.md"),
+        "{error}"
+    );
     assert!(!node.has_row("other"));
-    assert_eq!(get_state(node), Divergent);
+    assert_eq!(get_state(node), ChecksumMismatch);
     assert_eq!(node.get_log().get_freshness_floor(TIMEOUT), None);
 
     node.commit(encode_command(Operation::DropCollection)).await;
@@ -336,7 +375,7 @@ async fn the_load_mismatch_of_a_sole_voter_ends_with_its_loaded_collections() {
 }
 
 #[tokio::test]
-async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_start() {
+async fn a_dispute_ends_when_the_emptied_mismatched_peer_has_copied_entries_past_its_start() {
     let cluster = start_cluster().await;
     let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row).await;
     shut_down(intact).await;
@@ -367,7 +406,7 @@ async fn a_dispute_ends_when_the_emptied_opponent_has_copied_entries_past_its_st
 }
 
 #[tokio::test]
-async fn a_dispute_outlasts_the_loss_of_the_opponents_last_entries() {
+async fn a_dispute_outlasts_the_loss_of_the_mismatched_peers_last_entries() {
     let cluster = start_cluster().await;
     let [intact, damaged, _] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
     tokio::time::sleep(OBSERVATION_PERIOD).await;
@@ -385,7 +424,7 @@ async fn a_dispute_outlasts_the_loss_of_the_opponents_last_entries() {
 }
 
 #[tokio::test]
-async fn a_dispute_outlasts_a_rollback_of_the_opponent_to_before_its_start() {
+async fn a_dispute_outlasts_a_rollback_of_the_mismatched_peer_to_before_its_start() {
     let cluster = start_cluster().await;
     for node in &cluster.nodes {
         node.stop();
@@ -415,7 +454,9 @@ async fn start_mismatched_pair() -> Cluster {
         shut_down(node).await;
     }
     delete_stored_row(&cluster.nodes[0]);
-    let marker_path = (cluster.nodes[1].directory).join("rows/checksum-load-mismatch");
+    let marker_path = cluster.nodes[1]
+        .directory
+        .join("rows/checksum-load-mismatch");
     std::fs::write(marker_path, []).unwrap();
     cluster.nodes.iter().for_each(Node::start);
     cluster.order_by_leadership().await;
@@ -431,6 +472,7 @@ async fn a_leader_with_a_load_mismatch_reports_no_result() {
             deletes: Default::default(),
         },
         conditions: vec![Condition {
+            collection: None,
             id: ROW_ID,
             commit_timestamp: Timestamp::ZERO,
         }],
@@ -516,16 +558,34 @@ async fn the_end_of_a_load_mismatch_replaces_the_checkpoint() {
 }
 
 #[tokio::test]
+async fn a_state_transfer_restores_an_old_row_that_the_receiver_has_lost() {
+    for damage_rows in [delete_stored_row, delete_stored_row_and_checksum] {
+        let cluster = start_cluster().await;
+        let [leader, follower, damaged] = list_nodes(&cluster).await;
+        shut_down(damaged).await;
+        damage_rows(damaged);
+        truncate_logs([leader, follower]).await;
+        damaged.start();
+        wait_until("the state transfer", || damaged.has_row("other")).await;
+        assert!(damaged.has_row(ROW_ID));
+        wait_for_state(damaged, Consistent).await;
+        cluster.wait_until_converged().await;
+    }
+}
+
+#[tokio::test]
 async fn a_state_transfer_does_not_reuse_an_own_file_with_other_rows() {
     /// XOR with this multiple of the generator polynomial changes no CRC-32, and keeps text ASCII.
     const MASK: &str = "100000100110000010001110110110111";
-    let cluster = start_cluster().await;
+    let cluster = Cluster::start(3, select_file_transfer).await;
     let [source, damaged, other] = list_nodes(&cluster).await;
     damaged.stop();
     // Each checkpoint would rewrite a file with under 1 MiB of live rows.
     let ids = Vec::from_iter((0..500).map(|index| format!("{index:z>40}")));
     let attributes = format!(r#"{{"text":"{}"}}"#, "x".repeat(4000));
-    let upserts = (ids.iter()).map(|id| Upsert::new(id, &[1.0; DIMENSION], &attributes));
+    let upserts = ids
+        .iter()
+        .map(|id| Upsert::new(id, &[1.0; DIMENSION], &attributes));
     let write = Write {
         upserts: upserts.collect(),
         deletes: Default::default(),
@@ -551,13 +611,13 @@ async fn a_state_transfer_does_not_reuse_an_own_file_with_other_rows() {
     source.upsert("later").await;
     truncate_logs([source, other]).await;
     damaged.start();
-    assert_eq!(get_state(damaged), Divergent);
+    assert_eq!(get_state(damaged), ChecksumMismatch);
     wait_until("the second state transfer", || damaged.has_row("later")).await;
     assert!(damaged.has_row(&ids[0]));
 }
 
 #[tokio::test]
-async fn a_load_mismatch_of_the_opponent_does_not_let_a_damaged_replica_send_its_rows() {
+async fn a_load_mismatch_of_the_mismatched_peer_does_not_let_a_damaged_replica_send_its_rows() {
     let cluster = start_cluster().await;
     let [source, mismatched, lagging] = list_nodes(&cluster).await;
     shut_down(lagging).await;

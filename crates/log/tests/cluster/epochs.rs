@@ -7,7 +7,7 @@ use tidegate_core::ErrorCode;
 use tidegate_log::LogFaults;
 
 use crate::harness::*;
-use crate::outages::{DIVERGED_TEXT, is_diverged, proceed_without, stop_with_uncommitted_writes};
+use crate::outages::{DIVERGED_TEXT, is_log_forked, proceed_without, stop_with_uncommitted_writes};
 use crate::recovery::{limit_retention, write_past_retention};
 
 pub const BRANCH_CONFLICT_TEXT: &str = "different forced recoveries";
@@ -56,8 +56,8 @@ async fn a_running_node_of_an_abandoned_epoch_does_not_stop_the_majority() {
     nodes[0].block_peers([1, 2]);
     abandon_first_node(nodes).await;
     nodes[0].block_peers([]);
-    wait_until("a divergence", || nodes.iter().any(is_diverged)).await;
-    assert!(is_diverged(&nodes[0]) && nodes[0].has_row("lost"));
+    wait_until("a divergence", || nodes.iter().any(is_log_forked)).await;
+    assert!(is_log_forked(&nodes[0]) && nodes[0].has_row("lost"));
     nodes[0].stop();
     assert_kept_branch_serves(&cluster).await;
 }
@@ -98,7 +98,7 @@ async fn a_diverged_node_does_not_count_toward_the_quorum_of_a_forced_recovery()
 async fn a_token_of_an_abandoned_epoch_with_a_higher_number_is_invalid() {
     let cluster = start_epoch_under_fast_clock().await;
     let nodes = &cluster.nodes;
-    let identity = nodes[0].get_log().get_cluster_identity().unwrap();
+    let term = nodes[0].get_log().get_read_term().unwrap();
     let timestamp = nodes[0]
         .get_running()
         .unwrap()
@@ -107,7 +107,7 @@ async fn a_token_of_an_abandoned_epoch_with_a_higher_number_is_invalid() {
     nodes[0].stop();
     abandon_first_node(nodes).await;
     let log = nodes[1].get_log();
-    let get_error_code = || log.check_token(identity, timestamp).unwrap_err().code;
+    let get_error_code = || log.check_token(term, timestamp).unwrap_err().code;
     // The epoch may have begun after the node's newest confirmation.
     assert_eq!(get_error_code(), ErrorCode::NotReady);
     let deadline = Instant::now() + TIMEOUT;
@@ -118,7 +118,9 @@ async fn a_token_of_an_abandoned_epoch_with_a_higher_number_is_invalid() {
     let timestamp = nodes[1].upsert("a").await;
     nodes[0].start();
     nodes[0].wait_for_cause_text(DIVERGED_TEXT).await;
-    let checked = (nodes[0].get_log()).check_token(log.get_cluster_identity().unwrap(), timestamp);
+    let checked = nodes[0]
+        .get_log()
+        .check_token(log.get_read_term().unwrap(), timestamp);
     assert_eq!(checked.unwrap_err().code, ErrorCode::NotReady);
 }
 
@@ -140,7 +142,7 @@ async fn an_operator_chooses_between_branches_that_have_no_leader() {
             node.wait_for_cause_text(BRANCH_CONFLICT_TEXT).await;
         }
         assert!(nodes[1].try_upsert("a").await.is_err());
-        assert!(!nodes.iter().any(is_diverged));
+        assert!(!nodes.iter().any(is_log_forked));
         let refusal = nodes[1].get_log().proceed_without([0].into()).await;
         assert!(refusal.unwrap_err().message.contains(BRANCH_CONFLICT_TEXT));
 
@@ -171,7 +173,7 @@ async fn a_leader_without_a_quorum_does_not_prevent_a_forced_recovery() {
     follower.start();
     wait_until("a heartbeat", || follower.get_log().get_leader().is_some()).await;
     let replicas = [missing.config.member.replica].into();
-    (follower.get_log().proceed_without(replicas).await).unwrap();
+    follower.get_log().proceed_without(replicas).await.unwrap();
     leader.upsert("a").await;
     cluster.wait_until_converged().await;
 }
@@ -233,9 +235,9 @@ async fn a_member_whose_writes_a_committed_term_superseded_rejoins() {
             write_past_retention(&cluster, survivors[0]).await;
         }
         old_leader.start();
-        let has_result = || is_diverged(old_leader) || old_leader.has_row("b");
+        let has_result = || is_log_forked(old_leader) || old_leader.has_row("b");
         wait_until("the rejoin", has_result).await;
-        assert!(!is_diverged(old_leader) && !old_leader.has_row("uncommitted"));
+        assert!(!is_log_forked(old_leader) && !old_leader.has_row("uncommitted"));
     }
 }
 
@@ -275,11 +277,15 @@ async fn an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_wri
         node.wait_for_cause_text("an answer from").await;
     }
     let missing = BTreeSet::from([leader, holder].map(|node| node.config.member.replica));
-    (second_leader.get_log().proceed_without(missing).await).unwrap();
+    second_leader
+        .get_log()
+        .proceed_without(missing)
+        .await
+        .unwrap();
     holder.start();
-    let has_result = || is_diverged(holder) || holder.get_log().get_status().is_voter;
+    let has_result = || is_log_forked(holder) || holder.get_log().get_status().is_voter;
     wait_until("the rejoin", has_result).await;
-    assert!(is_diverged(holder));
+    assert!(is_log_forked(holder));
 }
 
 #[tokio::test]
@@ -289,7 +295,7 @@ async fn a_recovered_log_of_a_deposed_leader_does_not_validate_lost_tokens() {
     let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
     deposed.upsert("kept").await;
     cluster.wait_until_converged().await;
-    let identity = deposed.get_log().get_cluster_identity().unwrap();
+    let term = deposed.get_log().get_read_term().unwrap();
     let kept = deposed.upsert("kept").await;
     // The clock is fast, but near enough to the others to be used.
     let mut faults = LogFaults {
@@ -314,11 +320,12 @@ async fn a_recovered_log_of_a_deposed_leader_does_not_validate_lost_tokens() {
         timestamp = missing.upsert("lost") => timestamp,
         () = write_without_quorum => unreachable!(),
     };
+    let lost_term = missing.get_log().get_write_term().unwrap();
     cluster.nodes.iter().for_each(Node::stop);
     recover_and_write([deposed, emptied, missing], 0, "last").await;
     assert!(!deposed.has_row("lost"));
-    deposed.get_log().check_token(identity, kept).unwrap();
-    let error = deposed.get_log().check_token(identity, lost).unwrap_err();
+    deposed.get_log().check_token(term, kept).unwrap();
+    let error = deposed.get_log().check_token(lost_term, lost).unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidToken);
 }
 
@@ -328,14 +335,18 @@ async fn a_slow_clock_after_a_restart_does_not_validate_lost_tokens() {
         let cluster = Cluster::start(3, |_| {}).await;
         let order = cluster.order_by_leadership().await;
         let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
-        let identity = deposed.get_log().get_cluster_identity().unwrap();
+        let term = deposed.get_log().get_read_term().unwrap();
         let kept = deposed.upsert("kept").await;
         // The uncommitted entry is this much later than the last replicated one.
         tokio::time::sleep(Duration::from_millis(700)).await;
         [emptied, missing].into_iter().for_each(Node::stop);
         let deadline = Instant::now() + Duration::from_millis(100);
         let command = encode_write(&["uncommitted"], &[]);
-        (deposed.get_log().propose(command, deadline).await).unwrap_err();
+        deposed
+            .get_log()
+            .propose(command, deadline)
+            .await
+            .unwrap_err();
         deposed.stop();
 
         missing.start();
@@ -345,13 +356,61 @@ async fn a_slow_clock_after_a_restart_does_not_validate_lost_tokens() {
         });
         emptied.start();
         let lost = missing.upsert("lost").await;
+        let lost_term = missing.get_log().get_write_term().unwrap();
         cluster.nodes.iter().for_each(Node::stop);
         recover_and_write([deposed, emptied, missing], 0, "last").await;
         assert!(!deposed.has_row("lost"));
-        deposed.get_log().check_token(identity, kept).unwrap();
-        let error = deposed.get_log().check_token(identity, lost).unwrap_err();
+        deposed.get_log().check_token(term, kept).unwrap();
+        let error = deposed.get_log().check_token(lost_term, lost).unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidToken);
     }
+}
+
+#[tokio::test]
+async fn no_checkpoint_replaces_lost_writes_that_precede_the_recovered_timestamp() {
+    let cluster = Cluster::start(3, limit_retention).await;
+    let order = cluster.order_by_leadership().await;
+    let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
+    let kept = deposed.upsert("kept").await;
+    let kept_term = deposed.get_log().get_write_term().unwrap();
+    for node in [emptied, missing, deposed] {
+        node.get_log().set_faults(LogFaults {
+            clock_offset_ms: 100_000,
+            log_delivery_delay: TIMEOUT,
+            ..LogFaults::default()
+        });
+    }
+    for _ in 0..10 {
+        let deadline = Instant::now() + Duration::from_millis(100);
+        let command = encode_write(&["uncommitted"], &[]);
+        deposed
+            .get_log()
+            .propose(command, deadline)
+            .await
+            .unwrap_err();
+    }
+    cluster.nodes.iter().for_each(Node::stop);
+    [emptied, missing].into_iter().for_each(Node::start);
+    let lost = missing.upsert("lost").await;
+    cluster.wait_until_converged().await;
+    let lost_term = missing.get_log().get_read_term().unwrap();
+    // The final checkpoint has the write, so the log has none to apply after a restart.
+    missing.get_log().shutdown().await;
+    cluster.nodes.iter().for_each(Node::stop);
+
+    recover_and_write([deposed, emptied, missing], 0, "last").await;
+    write_past_retention(&cluster, deposed).await;
+    deposed.stop();
+    deposed.start();
+    cluster.wait_until_converged().await;
+    let log = deposed.get_log();
+    assert!(lost < log.list_epoch_starts()[0].recovered_timestamp);
+    log.check_token(kept_term, kept).unwrap();
+    let error = log.check_token(lost_term, lost).unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidToken);
+    missing.start();
+    missing.wait_for_cause_text(DIVERGED_TEXT).await;
+    assert!(missing.has_row("lost"));
 }
 
 #[tokio::test]

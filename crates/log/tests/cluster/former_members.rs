@@ -312,7 +312,9 @@ async fn a_leaving_leader_commits_writes_while_it_awaits_a_witness() {
 #[tokio::test]
 async fn a_learner_that_reaches_one_of_three_voters_is_cut_off() {
     let (cluster, order) = start_with_learner_and_delayed_witness().await;
-    (order[..2].iter()).for_each(|&index| cluster.nodes[index].stop());
+    order[..2]
+        .iter()
+        .for_each(|&index| cluster.nodes[index].stop());
     let log = cluster.nodes[3].get_log();
     wait_until("the learner to be cut off", || log.is_cut_off()).await;
 }

@@ -101,7 +101,7 @@ async fn found_with_two_of_five(seed_count: usize) -> Cluster {
     cluster
 }
 
-async fn grow_from_two_to_five() -> Cluster {
+pub async fn grow_from_two_to_five() -> Cluster {
     let cluster = found_with_two_of_five(5).await;
     grow_cluster(&cluster, 2).await;
     cluster
@@ -164,14 +164,41 @@ async fn a_node_without_seeds_cannot_grow() {
 }
 
 #[tokio::test]
-async fn a_cluster_cannot_grow_until_its_seeds_are_a_minority() {
+async fn a_cluster_cannot_grow_until_its_seeds_are_half_of_the_voters() {
     let cluster = found_with_two_of_five(2).await;
     let nodes = &cluster.nodes;
     nodes[2..].iter().for_each(Node::start);
     nodes[0].add_member(&nodes[2]).await;
-    nodes[0].add_member(&nodes[3]).await;
-    wait_until("four members", || list_replicas(&nodes[0]).len() == 4).await;
-    assert_seeds_prevent_addition(&nodes[0], &nodes[4]).await;
+    wait_until("three members", || list_replicas(&nodes[0]).len() == 3).await;
+    assert_seeds_prevent_addition(&nodes[0], &nodes[3]).await;
+}
+
+#[tokio::test]
+async fn three_founders_of_six_voters_do_not_recover_from_old_disks() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    for replica in 3..5 {
+        cluster.add_node(replica).await;
+    }
+    grow_cluster(&cluster, 3).await;
+    cluster.add_node(5).await.start();
+    assert_seeds_prevent_addition(&cluster.nodes[0], &cluster.nodes[5]).await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].config.seed_urls = cluster.list_urls();
+    cluster.nodes[0].start();
+    cluster.nodes[0].upsert("restarted").await;
+    cluster.nodes[0].add_member(&cluster.nodes[5]).await;
+    cluster.wait_until_converged().await;
+
+    let (founders, added) = cluster.nodes.split_at(3);
+    cluster.nodes.iter().for_each(Node::stop);
+    founders.iter().for_each(Node::roll_back_directory);
+    founders.iter().for_each(Node::erase_flush_record);
+    founders.iter().for_each(Node::start);
+    assert!(founders[1].try_upsert("alone").await.is_err());
+    founders[1].wait_for_cause_text(&added[0].get_url()).await;
+    added.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(founders[1].has_row("late"));
 }
 
 #[tokio::test]

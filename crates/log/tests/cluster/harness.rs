@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,11 +35,14 @@ pub struct Node {
     pub directory: PathBuf,
     running: Arc<Mutex<Option<Running>>>,
     acceptor: tokio::task::JoinHandle<()>,
+    /// The non-blocking socket of `acceptor`.
+    socket: std::net::TcpListener,
 }
 
 impl Node {
     async fn create(directory: PathBuf, replica: u32) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = listener.as_fd().try_clone_to_owned().unwrap().into();
         let member = Member {
             replica,
             url: format!("http://{}", listener.local_addr().unwrap()),
@@ -56,11 +60,14 @@ impl Node {
         Self {
             config: LogConfig {
                 flush_record_directory: Some(directory.with_extension("memory")),
+                // The default would outlast `OBSERVATION_PERIOD`, and so hide a wrong admission.
+                peer_discovery_period: Duration::ZERO,
                 ..LogConfig::new(directory.join("log"), member)
             },
             directory,
             running,
             acceptor,
+            socket,
         }
     }
 
@@ -69,6 +76,8 @@ impl Node {
     }
 
     pub fn try_start(&self) -> std::io::Result<()> {
+        // These connections arrived while the node was stopped, and `acceptor` has not run since.
+        while self.socket.accept().is_ok() {}
         let rows_directory = self.directory.join("rows");
         let (store, writer) = Store::open(&rows_directory, StoreOptions::default()).unwrap();
         let log = ReplicatedLog::start(self.config.clone(), writer)?;
@@ -116,7 +125,10 @@ impl Node {
 
     pub fn has_row(&self, id: &str) -> bool {
         let snapshot = self.get_running().unwrap().store.pin_latest();
-        (snapshot.find_table(COLLECTION)).is_some_and(|table| table.find_by_id(id).is_some())
+        snapshot
+            .find_table(COLLECTION)
+            .filter(|_| snapshot.is_complete())
+            .is_some_and(|table| table.find_by_id(id).is_some())
     }
 
     /// Sends `command` until it is acknowledged.
@@ -281,7 +293,9 @@ impl Cluster {
                 .await;
             let timestamp = confirmed.unwrap();
             wait_until("a caught-up voter", || {
-                node.log.get_status().is_voter && node.store.get_applied_timestamp() >= timestamp
+                node.log.get_status().is_voter
+                    && node.store.get_applied_timestamp() >= timestamp
+                    && node.store.is_complete()
             })
             .await;
             digests.insert(node.store.pin_latest().compute_digest());
@@ -292,6 +306,11 @@ impl Cluster {
     fn iter_running(&self) -> impl Iterator<Item = Running> {
         self.nodes.iter().filter_map(Node::get_running)
     }
+}
+
+/// Makes state transfers copy files, as during an upgrade from release 0.3.
+pub fn select_file_transfer(config: &mut LogConfig) {
+    config.max_founding_version = tidegate_core::ClusterVersion::V3;
 }
 
 pub async fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
@@ -330,10 +349,10 @@ pub async fn complete_removal<F: Future<Output = Result<()>>>(change: impl Fn() 
 }
 
 pub fn encode_create_collection() -> Bytes {
-    encode_command(Operation::CreateCollection(CollectionSettings {
-        dimension: DIMENSION,
-        metric: Metric::L2,
-    }))
+    encode_command(Operation::CreateCollection(CollectionSettings::new(
+        DIMENSION,
+        Metric::L2,
+    )))
 }
 
 pub fn encode_write(upserted_ids: &[impl AsRef<str>], deleted_ids: &[&str]) -> Bytes {

@@ -58,10 +58,10 @@ async fn a_node_of_another_cluster_at_a_members_address_is_left_alone() {
     cluster.nodes[1].stop();
     assert!(member.try_upsert("needs-a-quorum").await.is_err());
     assert!(!stranger.has_row("member") && !member.has_row("stranger"));
-    let identity = stranger.get_log().get_cluster_identity().unwrap();
+    let term = stranger.get_log().get_read_term().unwrap();
     let error = member
         .get_log()
-        .check_token(identity, stranger_timestamp)
+        .check_token(term, stranger_timestamp)
         .unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidToken);
 }

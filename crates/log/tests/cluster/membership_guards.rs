@@ -74,7 +74,10 @@ async fn a_leader_appends_no_write_after_its_removal() {
     let cluster = Cluster::start(3, |_| {}).await;
     let index = cluster.order_by_leadership().await[0];
     let (leader, replica) = (&cluster.nodes[index], index as u32);
-    (cluster.nodes.iter()).for_each(|node| node.delay_log_delivery(Duration::from_millis(300)));
+    cluster
+        .nodes
+        .iter()
+        .for_each(|node| node.delay_log_delivery(Duration::from_millis(300)));
     let log = leader.get_log();
     let term = log.get_status().term;
     let write_after_removal = async {

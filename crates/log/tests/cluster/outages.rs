@@ -197,13 +197,10 @@ async fn a_second_forced_recovery_refuses_the_tokens_of_an_epoch_that_it_never_s
         proceed_without(&nodes[1], &nodes[missing]).await;
         let timestamp = nodes[1].upsert("a").await;
         cluster.wait_until_converged().await;
-        tokens.push((
-            nodes[1].get_log().get_cluster_identity().unwrap(),
-            timestamp,
-        ));
+        tokens.push((nodes[1].get_log().get_read_term().unwrap(), timestamp));
     }
     let log = nodes[1].get_log();
-    let check_token = |(identity, timestamp)| log.check_token(identity, timestamp);
+    let check_token = |(term, timestamp)| log.check_token(term, timestamp);
     assert!(check_token(tokens[0]).is_err());
     let deadline = std::time::Instant::now() + TIMEOUT;
     log.confirm_commit_timestamp(deadline).await.unwrap();
@@ -214,7 +211,7 @@ async fn a_second_forced_recovery_refuses_the_tokens_of_an_epoch_that_it_never_s
     assert_eq!(check_token(tokens[1]), Ok(()));
 }
 
-/// See `journal/bug-reboot-with-member-down-stops-majority.md`.
+/// See `journal/bugs/reboot-with-member-down-stops-majority.md`.
 #[tokio::test]
 #[should_panic(expected = "the majority accepts no write")]
 async fn a_rebooted_node_recovers_while_a_member_is_down() {
@@ -223,7 +220,10 @@ async fn a_rebooted_node_recovers_while_a_member_is_down() {
     nodes[1..].iter().for_each(Node::stop);
     nodes[1].erase_flush_record();
     nodes[1].start();
-    (nodes[0].try_upsert("a").await).expect("the majority accepts no write");
+    nodes[0]
+        .try_upsert("a")
+        .await
+        .expect("the majority accepts no write");
 }
 
 /// Stops all nodes when only the leader has many writes. Returns the leader and then the others.
@@ -335,7 +335,7 @@ async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_ep
         node.wait_for_cause_text(BRANCH_CONFLICT_TEXT).await;
     }
     assert!(nodes[0].try_upsert("a").await.is_err());
-    assert!(!nodes.iter().any(is_diverged));
+    assert!(!nodes.iter().any(is_log_forked));
     nodes[..2].iter().for_each(Node::stop);
     nodes[..2].iter().for_each(Node::erase_directory);
     nodes[..2].iter().for_each(Node::start);
@@ -343,8 +343,8 @@ async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_ep
     assert!(nodes[0].has_row("kept") && !nodes[0].has_row("lost"));
 }
 
-pub fn is_diverged(node: &Node) -> bool {
-    node.get_log().get_status().recovery_cause == Some(tidegate_log::RecoveryCause::Diverged)
+pub fn is_log_forked(node: &Node) -> bool {
+    node.get_log().get_status().recovery_cause == Some(tidegate_log::RecoveryCause::LogForked)
 }
 
 #[tokio::test]

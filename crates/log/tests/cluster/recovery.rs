@@ -13,6 +13,7 @@ const RETENTION_BYTES: u64 = 64 << 10;
 
 pub fn limit_retention(config: &mut LogConfig) {
     config.retention_bytes = RETENTION_BYTES;
+    config.outage_retention_bytes = 0;
 }
 
 /// Writes about 1 MiB through `node`, then waits until the running nodes have purged most of it.
@@ -80,8 +81,10 @@ async fn a_full_restart_recovers_unaided_even_with_a_minority_of_bad_disks() {
 async fn intact_disks_recover_unaided_while_a_zone_is_down() {
     for node_count in [3, 6] {
         let cluster = Cluster::start(node_count, |_| {}).await;
-        let (stopped, others): (Vec<_>, Vec<_>) =
-            (cluster.nodes.iter()).partition(|node| node.config.member.zone == "zone-2");
+        let (stopped, others): (Vec<_>, Vec<_>) = cluster
+            .nodes
+            .iter()
+            .partition(|node| node.config.member.zone == "zone-2");
         stopped.into_iter().for_each(Node::stop);
         let mut timestamp = others[0].upsert("a").await;
         for restarted in [&others[..1], &others[1..], &others[..]] {
@@ -186,7 +189,7 @@ async fn a_replica_that_returns_to_an_earlier_machine_forms_no_quorum_that_lacks
 async fn proceeding_without_a_member_starts_an_epoch_that_refuses_lost_tokens() {
     let cluster = Cluster::start(3, |_| {}).await;
     let log = cluster.nodes[0].get_log();
-    let old_identity = log.get_cluster_identity().unwrap();
+    let old_term = log.get_read_term().unwrap();
     let kept_timestamp = cluster.nodes[0].upsert("kept").await;
     let error = log.proceed_without(BTreeSet::from([1])).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::FailedPrecondition);
@@ -210,16 +213,16 @@ async fn proceeding_without_a_member_starts_an_epoch_that_refuses_lost_tokens() 
         .proceed_without(BTreeSet::from([missing]))
         .await
         .unwrap();
-    assert!(epoch > old_identity.epoch);
+    assert!(epoch > old_term.identity.epoch);
 
     follower.upsert("c").await;
     assert_eq!(log.get_cluster_identity().unwrap().epoch, epoch);
-    assert_eq!(log.check_token(old_identity, kept_timestamp), Ok(()));
-    let error = log.check_token(old_identity, lost_timestamp).unwrap_err();
+    assert_eq!(log.check_token(old_term, kept_timestamp), Ok(()));
+    let error = log.check_token(old_term, lost_timestamp).unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidToken);
 
     holder.start();
-    wait_for_cause(holder, RecoveryCause::Diverged).await;
+    wait_for_cause(holder, RecoveryCause::LogForked).await;
     assert_eq!(holder.get_log().get_freshness_floor(TIMEOUT), None);
     holder.stop();
     holder.erase_directory();
@@ -309,7 +312,11 @@ async fn state_transfer_finishes_although_more_than_the_retention_is_written_mea
 
 #[tokio::test]
 async fn state_transfer_moves_on_from_a_source_with_a_damaged_checkpoint() {
-    let cluster = Cluster::start(3, limit_retention).await;
+    let cluster = Cluster::start(3, |config| {
+        limit_retention(config);
+        select_file_transfer(config);
+    })
+    .await;
     let order = cluster.order_by_leadership().await;
     let [leader, source, laggard] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
     laggard.stop();

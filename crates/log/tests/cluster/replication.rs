@@ -182,7 +182,9 @@ async fn a_leader_whose_apply_is_stalled_resigns() {
     let order = cluster.order_by_leadership().await;
     let [leader, follower] = [0, 1].map(|i| cluster.nodes[order[i]].get_running().unwrap());
     let lock = Arc::new(tokio::sync::Mutex::new(()));
-    let _subscription = (leader.store).subscribe(Arc::new(BlockingListener(lock.clone())));
+    let _subscription = leader
+        .store
+        .subscribe(Arc::new(BlockingListener(lock.clone())));
     let _guard = lock.lock().await;
     let deadline = Instant::now() + TIMEOUT;
     // Creating a collection is never applied on the log's thread.
@@ -192,7 +194,10 @@ async fn a_leader_whose_apply_is_stalled_resigns() {
             watermark: Watermark(follower.store.get_applied_timestamp()),
             ..NodeReport::default()
         });
-        (follower.log.get_leader()).is_some_and(|leader| leader as usize != order[0])
+        follower
+            .log
+            .get_leader()
+            .is_some_and(|leader| leader as usize != order[0])
     };
     wait_until("another leader", is_replaced).await;
     cluster.nodes[order[1]].upsert("a").await;

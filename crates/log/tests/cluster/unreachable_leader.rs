@@ -56,7 +56,10 @@ async fn assert_all_nodes_commit(node_count: u32, zone_size: usize) {
         tokio::spawn(run_proxy(listener, address, index, blocked_links.clone()));
     }
     let urls = cluster.list_urls();
-    (cluster.nodes.iter_mut()).for_each(|node| node.config.seed_urls = urls.clone());
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.config.seed_urls = urls.clone());
     cluster.nodes.iter().for_each(Node::start);
     cluster.nodes[0]
         .get_log()

@@ -160,7 +160,10 @@ fn apply_half_of_changes(content: &mut Arc<Vec<u8>>, current: &[u8]) {
 }
 
 fn list_entries(directory: &Path) -> Entries {
-    (fs::read_dir(directory).into_iter().flatten().flatten())
+    fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
         .filter_map(|entry| {
             Some((
                 entry.file_name(),

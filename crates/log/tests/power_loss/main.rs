@@ -7,20 +7,25 @@ mod disk;
 #[allow(dead_code)]
 #[path = "../cluster/harness.rs"]
 mod harness;
+mod records;
 
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidegate_core::ErrorCode;
+use tidegate_log::{LogConfig, RecoveryCause};
 use tidegate_store::{Store, StoreOptions};
 
 use crate::disk::{DiskImage, DiskRecorder, IS_SYNC_FAILING, is_first_page_cached};
 use crate::harness::*;
 
 fn contains_text(image: &DiskImage, text: &str) -> bool {
-    (image.0.values()).any(|content| String::from_utf8_lossy(content).contains(text))
+    image
+        .0
+        .values()
+        .any(|content| String::from_utf8_lossy(content).contains(text))
 }
 
 fn has_file(image: &DiskImage, path: &str) -> bool {
@@ -45,8 +50,12 @@ async fn start_single_node() -> (Cluster, DiskRecorder) {
     (cluster, recorder)
 }
 
-async fn start_three_nodes() -> (Cluster, Vec<DiskRecorder>) {
-    let cluster = Cluster::create(3, |config| config.retention_bytes = 1 << 20).await;
+async fn start_three_nodes(configure: fn(&mut LogConfig)) -> (Cluster, Vec<DiskRecorder>) {
+    let cluster = Cluster::create(3, |config| {
+        config.retention_bytes = 1 << 20;
+        configure(config);
+    })
+    .await;
     let recorders = Vec::from_iter(
         cluster
             .nodes
@@ -116,7 +125,7 @@ async fn a_single_node_detects_a_lost_log_tail_after_a_power_loss() {
 
 #[tokio::test]
 async fn an_installation_leaves_the_old_rows_or_the_new_ones_with_their_marker() {
-    let (mut cluster, recorders) = start_three_nodes().await;
+    let (mut cluster, recorders) = start_three_nodes(select_file_transfer).await;
     cluster.nodes[2].stop();
     let timestamp = cluster.nodes[0].upsert("row").await;
     cluster.wait_until_converged().await;
@@ -147,8 +156,156 @@ async fn an_installation_leaves_the_old_rows_or_the_new_ones_with_their_marker()
 }
 
 #[tokio::test]
+async fn a_transfer_leaves_the_old_rows_or_finishes_without_a_peer_after_a_power_loss() {
+    let (mut cluster, recorders) = start_three_nodes(|_| {}).await;
+    let ids = Vec::from_iter((0..8).map(|index| index.to_string()));
+    cluster.nodes[0].commit(encode_write(&ids[..4], &[])).await;
+    cluster.wait_until_converged().await;
+    let get_digest = |node: &Node| {
+        let snapshot = node.get_running().unwrap().store.pin_latest();
+        assert!(snapshot.is_complete());
+        snapshot.compute_digest()
+    };
+    let old_digest = get_digest(&cluster.nodes[2]);
+    purge_log(&cluster.nodes[2]).await;
+    cluster.nodes[2].stop();
+    for id in &ids[2..] {
+        cluster.nodes[0].commit(encode_write(&[id], &["0"])).await;
+    }
+    cluster.wait_until_converged().await;
+    for node in &cluster.nodes[..2] {
+        purge_log(node).await;
+    }
+    recorders[2].take_images();
+    cluster.nodes[2].start();
+    cluster.wait_until_converged().await;
+    let new_digest = get_digest(&cluster.nodes[2]);
+    let mut images = recorders[2].take_images();
+    drop(recorders);
+    // Temporary files and the log's segments do not affect the transfer.
+    images.dedup_by_key(|image| {
+        let is_relevant = |path: &&PathBuf| path.extension().is_none();
+        Vec::from_iter(
+            image
+                .0
+                .iter()
+                .filter(|(path, _)| is_relevant(path))
+                .map(|(path, content)| (path.clone(), content.clone())),
+        )
+    });
+
+    let (peers, node) = cluster.nodes.split_at_mut(2);
+    peers.iter().for_each(|peer| peer.block_peers([2]));
+    let (node, mut incomplete_images, mut download_images) = (&mut node[0], Vec::new(), Vec::new());
+    for image in images {
+        restore_image(node, &image);
+        let rows = Store::open(&node.directory.join("rows"), StoreOptions::default()).unwrap();
+        let stored_digest = rows.0.pin_latest().compute_digest();
+        drop(rows);
+        node.start();
+        if stored_digest == old_digest {
+            assert_eq!(get_digest(node), old_digest);
+            download_images.extend(has_file(&image, "log/download/lease").then_some(image));
+            continue;
+        }
+        assert_eq!(get_digest(node), new_digest);
+        if stored_digest != new_digest {
+            assert!(has_file(&image, "rows/checksum-unverified"));
+            incomplete_images.push(image);
+        }
+    }
+    node.stop();
+    peers.iter().for_each(|peer| peer.block_peers([]));
+    for images in [download_images, incomplete_images] {
+        for index in [0, images.len() / 2, images.len() - 1] {
+            restore_image(&mut cluster.nodes[2], &images[index]);
+            cluster.nodes[2].start();
+            cluster.wait_until_converged().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_download_keeps_its_complete_files_and_resumes_after_a_power_loss() {
+    const DOWNLOAD_PATH: &str = "log/download";
+    let (mut cluster, recorders) = start_three_nodes(select_file_transfer).await;
+    cluster.nodes[2].stop();
+    let ids = Vec::from_iter((0..3000).map(|index| index.to_string()));
+    let timestamp = cluster.nodes[0].commit(encode_write(&ids, &[])).await;
+    cluster.wait_until_converged().await;
+    for node in &cluster.nodes[..2] {
+        purge_log(node).await;
+    }
+    recorders[2].take_images();
+    cluster.nodes[2].start();
+    cluster.wait_until_converged().await;
+    let mut images = recorders[2].take_images();
+    drop(recorders);
+    // A power loss can also keep the length of a file, and only the start of its content.
+    let (image, path) = images
+        .iter()
+        .find_map(|image| {
+            let is_complete = |path: &&PathBuf| {
+                path.starts_with(DOWNLOAD_PATH) && path.extension() == Some("rows".as_ref())
+            };
+            Some((image, image.0.keys().find(is_complete)?))
+        })
+        .unwrap();
+    let mut torn_image = image.clone();
+    let mut content = torn_image.0.remove(path).unwrap().to_vec();
+    content[400 << 10..].fill(0);
+    torn_image
+        .0
+        .insert(path.with_extension("rows.tmp"), content.into());
+    images.push(torn_image);
+
+    let (mut row_file_states, mut installing_count) = (Vec::new(), 0);
+    for image in images {
+        let find_row_file = |directory: &str| {
+            let is_match = |path: &Path| {
+                path.starts_with(directory) && path.to_string_lossy().contains(".rows")
+            };
+            image.0.clone().into_iter().find(|(path, _)| is_match(path))
+        };
+        let node = &mut cluster.nodes[2];
+        restore_image(node, &image);
+        let rows = Store::open(&node.directory.join("rows"), StoreOptions::default()).unwrap();
+        if rows.0.get_applied_timestamp() >= timestamp {
+            continue;
+        }
+        drop(rows);
+        let downloaded_file = find_row_file(DOWNLOAD_PATH);
+        if let Some((_, content)) = find_row_file("rows") {
+            installing_count += 1;
+            assert!(
+                downloaded_file
+                    .as_ref()
+                    .is_some_and(|file| file.1 == content)
+            );
+        }
+        if !row_file_states.contains(&downloaded_file) {
+            row_file_states.push(downloaded_file);
+            node.start();
+            let log = node.get_log();
+            wait_until("the rejoin", || {
+                let cause = log.get_status().recovery_cause;
+                assert!(
+                    !matches!(cause, Some(RecoveryCause::StorageFailure(_))),
+                    "{cause:?}"
+                );
+                cause.is_none()
+            })
+            .await;
+            cluster.wait_until_converged().await;
+        }
+    }
+    // Absent, empty, torn and complete.
+    assert!(row_file_states.len() >= 4 && installing_count > 0);
+}
+
+#[tokio::test]
 async fn a_purge_without_a_quorum_keeps_the_uncommitted_entries() {
-    let (mut cluster, recorders) = start_three_nodes().await;
+    let (mut cluster, recorders) = start_three_nodes(|_| {}).await;
     cluster.nodes[0].upsert("deleted-row").await;
     cluster.nodes[0]
         .commit(encode_write(&["other"], &["deleted-row"]))

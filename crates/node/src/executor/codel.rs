@@ -1,4 +1,7 @@
 //! Controlled-delay load shedding: a queue may absorb a burst, but may not stay long.
+//!
+//! While the process has CPU to spare, a standing queue is the backlog of a stall or of one busy
+//! thread, and other threads will work it off. It is then shed only if it lasts much longer.
 
 use std::time::{Duration, Instant};
 
@@ -6,6 +9,8 @@ use std::time::{Duration, Instant};
 const TARGET_DELAY: Duration = Duration::from_millis(10);
 /// The queue is overloaded once every job of this period has exceeded [`TARGET_DELAY`].
 const DETECTION_INTERVAL: Duration = Duration::from_millis(100);
+/// The same while the CPU is not saturated. The limit is then a disk or a single thread.
+const SUSTAINED_INTERVAL: Duration = Duration::from_secs(1);
 /// An overload continues while an interval has at most this many jobs for each refused arrival.
 /// Otherwise it would end as soon as refusals keep the queue short, and the queue would grow again.
 const MAX_JOBS_PER_REFUSAL: u32 = 16;
@@ -26,15 +31,19 @@ impl Arrival {
             // Frames are milliseconds apart, so a shorter queue would run empty between them.
             Self::Framed => Duration::from_millis(5),
             // Each waiting request occupies a connection. With more of them in use, their state
-            // leaves the CPU's caches and every request costs more. See `journal/overload.md`.
+            // leaves the CPU's caches and every request costs more. See `journal/decisions/serving/overload.md`.
             Self::Single => Duration::from_micros(500),
         }
     }
 }
 
 /// Decides which jobs to shed as they leave a first-in, first-out queue.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Codel {
+    /// Returns whether the CPU that serves the queue is saturated.
+    is_saturated: fn() -> bool,
+    /// Whether the current overload has had a delay of [`SUSTAINED_INTERVAL`].
+    is_sustained: bool,
     /// Start of the current run of jobs that exceeded the target.
     delayed_since: Option<Instant>,
     /// Shedding continues until this time, which a shed job and frequent refusals extend.
@@ -44,7 +53,25 @@ pub(super) struct Codel {
     refusal_count: u32,
 }
 
+/// For a queue whose limit is not this process's CPU, but a disk or other nodes.
+impl Default for Codel {
+    fn default() -> Self {
+        Self::new(|| true)
+    }
+}
+
 impl Codel {
+    pub(super) fn new(is_saturated: fn() -> bool) -> Self {
+        Self {
+            is_saturated,
+            is_sustained: false,
+            delayed_since: None,
+            shedding_until: None,
+            job_count: 0,
+            refusal_count: 0,
+        }
+    }
+
     /// Returns whether to shed a job that leaves the queue at `now` after `delay`.
     pub(super) fn should_shed(&mut self, now: Instant, delay: Duration) -> bool {
         self.job_count = self.job_count.saturating_add(1);
@@ -53,7 +80,9 @@ impl Codel {
             return false;
         }
         let delayed_since = *self.delayed_since.get_or_insert(now);
-        let is_overloaded = self.is_shedding(now) || now - delayed_since >= DETECTION_INTERVAL;
+        let (is_shedding, duration) = (self.is_shedding(now), now - delayed_since);
+        self.is_sustained = (self.is_sustained && is_shedding) || duration >= SUSTAINED_INTERVAL;
+        let is_overloaded = self.is_at_limit() && (is_shedding || duration >= DETECTION_INTERVAL);
         if is_overloaded {
             self.extend_overload(now);
         }
@@ -88,7 +117,11 @@ impl Codel {
 
     /// Returns whether the queue is overloaded.
     pub(super) fn is_shedding(&self, now: Instant) -> bool {
-        self.shedding_until.is_some_and(|until| now < until)
+        self.shedding_until.is_some_and(|until| now < until) && self.is_at_limit()
+    }
+
+    fn is_at_limit(&self) -> bool {
+        self.is_sustained || (self.is_saturated)()
     }
 }
 
@@ -122,6 +155,31 @@ mod tests {
         assert!(codel.should_shed(at(102), LONG_DELAY));
         assert!(!codel.should_shed(at(300), Duration::ZERO));
         assert!(!codel.should_shed(at(301), LONG_DELAY));
+    }
+
+    #[test]
+    fn with_idle_cores_only_a_delay_of_a_second_is_shed() {
+        let (mut codel, start) = (Codel::new(|| false), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        for millis in 0..1000 {
+            assert!(!codel.should_shed(at(millis), LONG_DELAY));
+            assert!(!codel.should_refuse(at(millis), LONG_DELAY, Framed));
+        }
+        assert!(codel.should_shed(at(1000), LONG_DELAY));
+        assert!(!codel.should_shed(at(1001), TARGET_DELAY));
+        assert!(codel.should_shed(at(1002), LONG_DELAY));
+        assert!(codel.should_refuse(at(1003), LONG_DELAY, Framed));
+        assert!(!codel.should_shed(at(1200), LONG_DELAY));
+    }
+
+    #[test]
+    fn an_overload_ends_when_cores_become_idle() {
+        let start = Instant::now();
+        let (mut codel, now) = (create_overloaded_codel(start), start + DETECTION_INTERVAL);
+        codel.is_saturated = || false;
+        assert!(
+            !codel.should_refuse(now, LONG_DELAY, Framed) && !codel.should_shed(now, LONG_DELAY)
+        );
     }
 
     /// Returns a queue whose overload began 100 ms after `start`.

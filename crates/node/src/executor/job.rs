@@ -22,6 +22,10 @@ pub(crate) struct BatchContext {
     pub(crate) now: Instant,
     /// Whether the current job has waited too long in a standing queue.
     pub(crate) should_shed: bool,
+    /// Whether the thread may wait for the disk.
+    pub(crate) may_wait_for_disk: bool,
+    /// The reads that have ended within their time slice.
+    pub(crate) answered_count: usize,
     pub(crate) views: ViewCache,
 }
 
@@ -30,6 +34,8 @@ impl BatchContext {
         Self {
             now,
             should_shed: false,
+            may_wait_for_disk: false,
+            answered_count: 0,
             views: ViewCache::default(),
         }
     }

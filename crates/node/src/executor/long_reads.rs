@@ -2,7 +2,7 @@
 //!
 //! Each keeps its thread, and its pool starts another worker. Collections then take turns, so the
 //! long reads of one collection delay those of another by one slice at a time. See
-//! `journal/read-isolation.md`.
+//! `journal/decisions/serving/read-isolation.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

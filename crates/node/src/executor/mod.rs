@@ -1,13 +1,14 @@
 //! Chooses the thread on which an admitted read runs, and sheds reads under overload.
 //!
-//! A cheap read joins the [`queue`] of the thread that received it, which runs its reads in batches.
+//! An interactive read joins the [`queue`] of the thread that received it, which runs its reads in batches.
 //! That queue sheds by the rule in [`codel`], and while it does, new searches are refused before any
-//! work is spent on them.
+//! work is spent on them. A read that needs uncached rows moves to the [`disk_pool`].
 //!
-//! No read keeps a thread from the others for much more than a time slice: a cheap one then starts
-//! again as an expensive one, and an expensive one joins the [`long_reads`].
+//! No read keeps a thread from the others for much more than a time slice: an interactive one then starts
+//! again as a bulk one, and a bulk one joins the [`long_reads`], which the scheduler paces.
 
 mod codel;
+mod disk_pool;
 mod job;
 mod long_reads;
 mod pool;
@@ -19,37 +20,37 @@ mod view_cache;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
 use thread_local::ThreadLocal;
-use tidegate_core::priority::ThreadPriority::{self, Bulk, Deferrable, Idle};
 use tidegate_core::{Error, Result};
+use tidegate_scheduler::WorkClass::{Bulk, Interactive};
+use tidegate_scheduler::{is_cpu_saturated, record_interactive_requests, yield_cpu};
 use tokio::sync::oneshot;
 
 pub(crate) use self::codel::Arrival;
+use self::disk_pool::DiskPool;
 use self::job::SingleRead;
 pub(crate) use self::job::{BatchContext, Job};
 use self::long_reads::LongReads;
 use self::pool::Pool;
-use self::preemption::{ExpensiveRead, run_preemptibly};
-pub(crate) use self::preemption::{end_cheap_time_slice, run_for_time_slice};
+use self::preemption::{BulkRead, run_preemptibly};
+pub(crate) use self::preemption::{end_interactive_time_slice, run_for_time_slice};
 use self::queue::JobQueue;
 pub(crate) use self::throttle::Throttle;
 pub(crate) use self::view_cache::{ViewCache, ViewOrigin};
 use crate::counters::Counter;
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
-const EXPENSIVE_QUEUE_CAPACITY: usize = 1024;
-const BULK_QUEUE_CAPACITY: usize = 8192;
+const BULK_QUEUE_CAPACITY: usize = 1024;
+const BATCH_SUBQUERY_QUEUE_CAPACITY: usize = 8192;
 /// A read may queue and run for this long even if it has used up its timeout in the gate.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
-/// The same for a bulk read without a strict deadline, whose worker can wait long for a core.
-const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
-/// A batch of cheap reads ends after this time, so that responses leave and writes are read.
+/// The same for a batch subquery without a strict deadline, whose worker can wait long for a core.
+const MIN_BATCH_SUBQUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A batch of interactive reads ends after this time, so that responses leave and writes are read.
 const TIME_SLICE: Duration = Duration::from_millis(2);
-/// From this rate, ordinary reads need a tenth of a core and must find idle ones.
-const MIN_BUSY_READS_PER_SECOND: u32 = 1000;
 
 /// Why a read has no output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +61,7 @@ pub(crate) enum Shed {
     TimedOut,
 }
 
-/// What the executor knows of an expensive read.
+/// What the executor knows of a bulk read.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadSchedule {
     /// The read is shed if it has not started by then.
@@ -71,30 +72,23 @@ pub(crate) struct ReadSchedule {
     pub(crate) collection_hash: u64,
     pub(crate) request_bytes: usize,
     /// Whether it is a subquery of a large batch.
-    pub(crate) is_bulk: bool,
+    pub(crate) is_batch_subquery: bool,
 }
 
 /// Runs reads on their I/O threads or on worker threads.
 pub(crate) struct Executor {
     node_id: String,
-    pub(crate) thread_count: usize,
     pub(crate) shed_reads: Counter,
     /// The smoothed rate of admitted reads.
     pub(crate) reads_per_second: AtomicU32,
-    /// The subqueries of single unfiltered searches that have arrived, and their smoothed rate.
-    pub(crate) ordinary_subqueries: Counter,
-    pub(crate) ordinary_subqueries_per_second: AtomicU32,
-    /// On a log node, the highest rate of admitted reads among the live index nodes.
-    pub(crate) index_node_reads_per_second: AtomicU32,
     queues: ThreadLocal<Arc<JobQueue>>,
-    cheap_pool: Pool,
-    /// Separate, so that exact scans do not delay ordinary searches.
-    expensive_pool: Pool,
+    interactive_pool: Pool,
+    disk_pool: DiskPool,
+    /// Separate, so that exact scans do not delay interactive searches.
+    bulk_pool: Pool,
     /// The subqueries of a large batch are too short to become long reads, and too many for the
     /// other queues.
-    bulk_pool: Pool,
-    /// Takes those subqueries on a busy node. A thread cannot leave the idle priority.
-    idle_pool: Pool,
+    batch_subquery_pool: Pool,
     long_reads: Arc<LongReads>,
 }
 
@@ -103,35 +97,31 @@ impl Executor {
     pub(crate) fn start(node_id: String, thread_count: usize) -> io::Result<Self> {
         Ok(Self {
             node_id,
-            thread_count,
             shed_reads: Counter::default(),
             reads_per_second: AtomicU32::new(0),
-            ordinary_subqueries: Counter::default(),
-            ordinary_subqueries_per_second: AtomicU32::new(0),
-            index_node_reads_per_second: AtomicU32::new(0),
             queues: ThreadLocal::new(),
+            disk_pool: DiskPool::new(thread_count),
             // It holds at most one task for each queue.
-            cheap_pool: Pool::start("read", Deferrable, thread_count, usize::MAX)?,
-            expensive_pool: Pool::start(
-                "read-expensive",
-                Deferrable,
+            interactive_pool: Pool::start("read", Interactive, thread_count, usize::MAX)?,
+            bulk_pool: Pool::start("read-expensive", Bulk, thread_count, BULK_QUEUE_CAPACITY)?,
+            batch_subquery_pool: Pool::start(
+                "read-bulk",
+                Bulk,
                 thread_count,
-                EXPENSIVE_QUEUE_CAPACITY,
+                BATCH_SUBQUERY_QUEUE_CAPACITY,
             )?,
-            bulk_pool: Pool::start("read-bulk", Bulk, thread_count, BULK_QUEUE_CAPACITY)?,
-            idle_pool: Pool::start("read-bulk-idle", Idle, thread_count, BULK_QUEUE_CAPACITY)?,
             long_reads: Arc::new(LongReads::new(thread_count)),
         })
     }
 
     /// Adds `job` to the next batch of the calling thread.
     pub(crate) fn push_job(&self, job: Box<dyn Job>) {
-        let create_queue = || JobQueue::new(self.cheap_pool.0.clone());
+        let create_queue = || JobQueue::new(self.interactive_pool.0.clone(), is_cpu_saturated);
         self.queues.get_or(create_queue).start_job(job);
     }
 
     /// Queues `read` as a job, and returns the future of its output. Dropping that cancels it.
-    pub(crate) fn run_cheap<T: Send + 'static>(
+    pub(crate) fn run_interactive<T: Send + 'static>(
         &self,
         read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
@@ -140,31 +130,34 @@ impl Executor {
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 
+    /// Does the same on a thread that may wait for the disk.
+    pub(crate) fn run_on_disk_thread<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
+    ) -> impl Future<Output = Result<T>> {
+        let (job, receiver) = SingleRead::new(read);
+        self.disk_pool.push_job(job);
+        async { receiver.await.map_err(|_| self.shed_read()) }
+    }
+
     /// Does the same for a read that may take many time slices.
-    pub(crate) fn run_expensive<T: Send + 'static>(
+    pub(crate) fn run_bulk<T: Send + 'static>(
         &self,
         mut schedule: ReadSchedule,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
-        let priority = self.get_bulk_priority();
-        // A shard's node admits no reads itself while other nodes coordinate all searches.
-        let is_busy = priority == Idle
-            || self.ordinary_subqueries_per_second.load(Ordering::Relaxed)
-                >= MIN_BUSY_READS_PER_SECOND;
-        let Pool(pool) = match (schedule.is_bulk, is_busy) {
-            (true, true) => &self.idle_pool,
-            (true, false) => &self.bulk_pool,
-            (false, _) => &self.expensive_pool,
+        let Pool(pool) = match schedule.is_batch_subquery {
+            true => &self.batch_subquery_pool,
+            false => &self.bulk_pool,
         };
-        let min_timeout = match schedule.is_bulk && !schedule.is_deadline_strict {
-            true => MIN_BULK_TIMEOUT,
+        let min_timeout = match schedule.is_batch_subquery && !schedule.is_deadline_strict {
+            true => MIN_BATCH_SUBQUERY_TIMEOUT,
             false => MIN_TIMEOUT,
         };
         schedule.deadline = schedule.deadline.max(Instant::now() + min_timeout);
         let caller = Arc::new(());
-        let expensive = ExpensiveRead {
+        let bulk = BulkRead {
             schedule,
-            priority,
             pool: pool.clone(),
             long_reads: Arc::clone(&self.long_reads),
             caller: Arc::downgrade(&caller),
@@ -175,8 +168,11 @@ impl Executor {
             if sender.is_closed() || now > schedule.deadline {
                 return ControlFlow::Continue(());
             }
-            let (output, flow) = run_preemptibly(now, Some(expensive), read);
+            let (output, flow) = run_preemptibly(now, Some(bulk), read);
             let _ = sender.send(output);
+            if schedule.is_batch_subquery || flow.is_break() {
+                yield_cpu();
+            }
             flow
         }));
         async move {
@@ -195,25 +191,11 @@ impl Executor {
         }
     }
 
-    /// Returns the priority of costly work that starts now.
-    pub(crate) fn get_bulk_priority(&self) -> ThreadPriority {
-        if self.reads_per_second.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND {
-            Idle
-        } else {
-            Bulk
-        }
-    }
-
-    /// Returns whether bulk writes compete with many reads, on this node or on an index node.
-    pub(crate) fn is_busy(&self) -> bool {
-        [&self.reads_per_second, &self.index_node_reads_per_second]
-            .iter()
-            .any(|rate| rate.load(Ordering::Relaxed) >= MIN_BUSY_READS_PER_SECOND)
-    }
-
     /// Counts a read that the node has no time for, and returns its error.
     pub(crate) fn shed_read(&self) -> Error {
         self.shed_reads.increment();
+        // A node that sheds all its reads must not look idle.
+        record_interactive_requests(1);
         let node_id = &self.node_id;
         let message = format!("node {node_id} has more reads than it can execute in time");
         Error::overloaded(message, rand::random_range(SHED_RETRY_AFTER_MS))
@@ -226,18 +208,25 @@ impl Executor {
             .queues
             .iter()
             .map(|queue| queue.count_delayed_reads(now));
-        counts.sum::<usize>() + self.expensive_pool.0.get_queue_length()
+        counts.sum::<usize>()
+            + self.bulk_pool.0.get_queue_length()
+            + self.disk_pool.get_queue_length()
     }
 
     /// Returns whether to shed a new search at once, because the calling thread or the workers are
     /// overloaded.
     pub(crate) fn should_refuse_read(&self, arrival: Arrival) -> bool {
         let now = Instant::now();
-        (self.queues.get()).is_some_and(|queue| queue.should_refuse(now, arrival))
-            || (self.queues.iter()).any(|queue| queue.are_workers_overloaded(now))
+        self.queues
+            .get()
+            .is_some_and(|queue| queue.should_refuse(now, arrival))
+            || self
+                .queues
+                .iter()
+                .any(|queue| queue.are_workers_overloaded(now))
     }
 
-    /// Returns whether cheap reads are being shed.
+    /// Returns whether interactive reads are being shed.
     pub(crate) fn is_overloaded(&self) -> bool {
         let now = Instant::now();
         self.queues.iter().any(|queue| queue.is_shedding(now))

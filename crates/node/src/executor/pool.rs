@@ -1,19 +1,19 @@
 //! A pool of worker threads behind one bounded queue.
 
 use std::collections::VecDeque;
+use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
-use tidegate_core::priority::ThreadPriority;
+use tidegate_scheduler::WorkClass;
 
 /// Work for a pool. It returns `Break` if another worker has replaced its own.
 pub(super) type Task = Box<dyn FnOnce() -> ControlFlow<()> + Send>;
 
 struct Shared {
     thread_name: &'static str,
-    priority: ThreadPriority,
+    class: WorkClass,
     capacity: usize,
     /// `None` once the pool is closed.
     tasks: Mutex<Option<VecDeque<Task>>>,
@@ -31,13 +31,13 @@ impl Pool {
     /// Starts `thread_count` workers. Tasks beyond `capacity` are dropped.
     pub(super) fn start(
         thread_name: &'static str,
-        priority: ThreadPriority,
+        class: WorkClass,
         thread_count: usize,
         capacity: usize,
     ) -> io::Result<Self> {
         let pool = Self(PoolHandle(Arc::new(Shared {
             thread_name,
-            priority,
+            class,
             capacity,
             tasks: Mutex::new(Some(VecDeque::new())),
             task_available: Condvar::new(),
@@ -59,14 +59,12 @@ impl PoolHandle {
     pub(super) fn start_worker(&self) -> io::Result<()> {
         let pool = self.clone();
         let run = move || {
-            pool.0.priority.apply_to_current_thread();
             while pool
                 .wait_for_task()
                 .is_some_and(|task| task().is_continue())
             {}
         };
-        let builder = thread::Builder::new().name(self.0.thread_name.to_owned());
-        builder.spawn(run).map(drop)
+        self.0.class.spawn_thread(self.0.thread_name, run).map(drop)
     }
 
     pub(super) fn push_task(&self, task: Task) {

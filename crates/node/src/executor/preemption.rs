@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tidegate_core::preemption::{Cancelled, set_scheduler};
-use tidegate_core::priority::ThreadPriority;
+use tidegate_scheduler::{WorkClass, read_thread_cpu_time, yield_cpu};
+use tidegate_store::disk::has_read_ended;
 
 use super::long_reads::{LongRead, LongReads};
 use super::pool::PoolHandle;
@@ -17,9 +17,8 @@ use super::{ReadSchedule, Shed, TIME_SLICE};
 const LONG_REQUEST_BYTES: usize = 64 << 10;
 
 /// What a read needs to continue after its first time slice.
-pub(super) struct ExpensiveRead {
+pub(super) struct BulkRead {
     pub(super) schedule: ReadSchedule,
-    pub(super) priority: ThreadPriority,
     pub(super) pool: PoolHandle,
     pub(super) long_reads: Arc<LongReads>,
     /// The caller holds the only strong reference.
@@ -30,7 +29,7 @@ struct RunningRead {
     slice_end: Instant,
     /// The thread's CPU time at which the first slice ends. It is set halfway through that.
     cpu_deadline: Option<Duration>,
-    expensive: Option<ExpensiveRead>,
+    bulk: Option<BulkRead>,
     long_read: Option<LongRead>,
     cancellation: Option<Shed>,
 }
@@ -47,18 +46,19 @@ pub(crate) fn run_for_time_slice<T>(now: Instant, read: impl FnOnce() -> T) -> O
 /// Also returns `Break` if another worker has replaced the calling one.
 pub(super) fn run_preemptibly<T>(
     now: Instant,
-    expensive: Option<ExpensiveRead>,
+    bulk: Option<BulkRead>,
     read: impl FnOnce() -> T,
 ) -> (Result<T, Shed>, ControlFlow<()>) {
     set_scheduler(|| {
         RUNNING_READ.with_borrow_mut(|read| read.as_mut().map_or(Ok(()), RunningRead::yield_thread))
     });
-    let is_long =
-        (expensive.as_ref()).is_some_and(|read| read.schedule.request_bytes > LONG_REQUEST_BYTES);
+    let is_long = bulk
+        .as_ref()
+        .is_some_and(|read| read.schedule.request_bytes > LONG_REQUEST_BYTES);
     let mut running = RunningRead {
         slice_end: now + TIME_SLICE / 2,
         cpu_deadline: is_long.then_some(Duration::ZERO),
-        expensive,
+        bulk,
         long_read: None,
         cancellation: None,
     };
@@ -74,10 +74,10 @@ pub(super) fn run_preemptibly<T>(
     )
 }
 
-/// Cancels the calling read if it runs in a batch, so that it starts again as an expensive one.
-pub(crate) fn end_cheap_time_slice() {
+/// Cancels the calling read if it runs in a batch, so that it starts again as a bulk one.
+pub(crate) fn end_interactive_time_slice() {
     RUNNING_READ.with_borrow_mut(|read| {
-        if let Some(read) = read.as_mut().filter(|read| read.expensive.is_none()) {
+        if let Some(read) = read.as_mut().filter(|read| read.bulk.is_none()) {
             read.cancellation = Some(Shed::TimedOut);
         }
     });
@@ -85,10 +85,15 @@ pub(crate) fn end_cheap_time_slice() {
 
 impl RunningRead {
     fn get_worker_flow(&self) -> ControlFlow<()> {
-        (self.long_read.as_ref()).map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
+        self.long_read
+            .as_ref()
+            .map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
     }
 
     fn yield_thread(&mut self) -> Result<(), Cancelled> {
+        if has_read_ended() {
+            return Err(Cancelled);
+        }
         let now = Instant::now();
         if self.cancellation.is_none() && now >= self.slice_end {
             self.cancellation = self.wait_for_time_slice(now).err();
@@ -97,25 +102,25 @@ impl RunningRead {
     }
 
     fn wait_for_time_slice(&mut self, now: Instant) -> Result<(), Shed> {
-        // A read has not become expensive because its thread has waited for a core.
-        let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))
-            .expect("CPU time is not negative");
+        // A read has not become bulk because its thread has waited for a core.
+        let cpu_time = read_thread_cpu_time();
         let cpu_deadline = *self.cpu_deadline.get_or_insert(cpu_time + TIME_SLICE / 2);
         if cpu_time < cpu_deadline {
             self.slice_end = now + (cpu_deadline - cpu_time);
             return Ok(());
         }
-        let read = self.expensive.as_ref().ok_or(Shed::TimedOut)?;
+        let read = self.bulk.as_ref().ok_or(Shed::TimedOut)?;
         read.check_caller(now)?;
         self.long_read = match self.long_read.take() {
-            Some(long_read) => Some(long_read.wait_for_turn(now)),
+            Some(long_read) => {
+                yield_cpu();
+                Some(long_read.wait_for_turn(now))
+            }
             None => {
-                let leave_pool = || {
-                    read.pool
-                        .start_worker()
-                        .map(|()| read.priority.apply_to_current_thread())
-                };
-                (read.long_reads).enter(read.schedule.collection_hash, leave_pool)
+                // Charges start here. The earlier reads of this thread ended in their first slice.
+                WorkClass::Bulk.assign_to_current_thread();
+                read.long_reads
+                    .enter(read.schedule.collection_hash, || read.pool.start_worker())
             }
         };
         let now = Instant::now();
@@ -124,7 +129,7 @@ impl RunningRead {
     }
 }
 
-impl ExpensiveRead {
+impl BulkRead {
     /// Checks that the caller still expects the output at `now`.
     fn check_caller(&self, now: Instant) -> Result<(), Shed> {
         if self.schedule.is_deadline_strict && now > self.schedule.deadline {

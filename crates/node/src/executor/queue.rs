@@ -1,4 +1,4 @@
-//! The cheap reads that one thread has received.
+//! The interactive reads that one thread has received.
 //!
 //! A task runs them after every other runnable task of the thread has had its turn. So the reads of
 //! all connections form one batch, and their delay includes the thread's backlog of requests. When
@@ -12,23 +12,30 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tidegate_scheduler::record_interactive_requests;
 
 use super::codel::{Arrival, Codel};
 use super::pool::PoolHandle;
 use super::{BatchContext, Job, TIME_SLICE};
 
-/// Workers start once the oldest job has waited this long after a batch.
+/// The thread is behind once the oldest job has waited this long.
 pub(super) const MAX_LOCAL_DELAY: Duration = Duration::from_millis(5);
+/// It then gets a worker, unless the queue will be empty before that job has waited this long. A read
+/// costs more on a worker, which wakes with cold caches and must wake the thread for the response.
+const MAX_LOCAL_LATENCY: Duration = Duration::from_millis(10);
 /// A job is shed while this many reads are queued.
 const CAPACITY: usize = 8192;
 
-#[derive(Default)]
 struct State {
     /// In arrival order, each with its time of arrival.
     jobs: VecDeque<(Instant, Box<dyn Job>)>,
     read_count: usize,
     codel: Codel,
     has_task: bool,
+    /// The workers that are running jobs.
+    worker_count: u32,
+    /// The mean duration of the reads of the last batch.
+    read_duration: Duration,
 }
 
 impl State {
@@ -39,7 +46,15 @@ impl State {
 
     /// Returns how long the oldest job has waited, or zero if there is none.
     fn measure_delay(&self, now: Instant) -> Duration {
-        (self.jobs.front()).map_or(Duration::ZERO, |(arrived_at, _)| now - *arrived_at)
+        self.jobs
+            .front()
+            .map_or(Duration::ZERO, |(arrived_at, _)| now - *arrived_at)
+    }
+
+    fn needs_worker(&self, now: Instant) -> bool {
+        let remaining_time = self.read_duration * self.read_count as u32 / (1 + self.worker_count);
+        let delay = self.measure_delay(now);
+        delay > MAX_LOCAL_DELAY && delay + remaining_time > MAX_LOCAL_LATENCY
     }
 }
 
@@ -64,9 +79,16 @@ impl Drop for TaskGuard {
 }
 
 impl JobQueue {
-    pub(super) fn new(workers: PoolHandle) -> Arc<Self> {
+    pub(super) fn new(workers: PoolHandle, is_saturated: fn() -> bool) -> Arc<Self> {
         Arc::new(Self {
-            state: Mutex::default(),
+            state: Mutex::new(State {
+                jobs: VecDeque::new(),
+                read_count: 0,
+                codel: Codel::new(is_saturated),
+                has_task: false,
+                worker_count: 0,
+                read_duration: Duration::ZERO,
+            }),
             workers,
             is_worker_requested: AtomicBool::new(false),
         })
@@ -117,6 +139,7 @@ impl JobQueue {
         let mut started_at = Instant::now();
         let (mut context, slice_end) = (BatchContext::new(started_at), started_at + time_slice);
         let mut finished_jobs = SmallVec::<[_; 32]>::new();
+        let (first_started_at, mut read_count) = (started_at, 0);
         while context.now < slice_end
             && let Some((arrived_at, mut job)) = self.pop_job(&mut context)
         {
@@ -126,6 +149,7 @@ impl JobQueue {
             while job.get_remaining_count() > 0 && context.now < slice_end {
                 job.execute_next(&mut context);
                 context.now = Instant::now();
+                read_count += 1;
             }
             if job.get_remaining_count() > 0 {
                 let mut state = self.state.lock();
@@ -135,6 +159,8 @@ impl JobQueue {
                 finished_jobs.push(job);
             }
         }
+        self.state.lock().read_duration = (context.now - first_started_at) / read_count.max(1);
+        record_interactive_requests(context.answered_count);
         context.now
     }
 
@@ -142,7 +168,9 @@ impl JobQueue {
         let mut state = self.state.lock();
         let (arrived_at, job) = state.jobs.pop_front()?;
         state.read_count -= job.get_remaining_count();
-        context.should_shed = (state.codel).should_shed(context.now, context.now - arrived_at);
+        context.should_shed = state
+            .codel
+            .should_shed(context.now, context.now - arrived_at);
         Some((arrived_at, job))
     }
 
@@ -156,16 +184,24 @@ impl JobQueue {
         }
         let queue = Arc::clone(self);
         self.workers.push_task(Box::new(move || {
+            queue.state.lock().worker_count += 1;
             queue.is_worker_requested.store(false, Ordering::SeqCst);
-            queue.request_worker_if_behind(Instant::now());
-            queue.run_batch(TIME_SLICE);
+            let mut now = Instant::now();
+            loop {
+                queue.request_worker_if_behind(now);
+                now = queue.run_batch(TIME_SLICE);
+                if queue.state.lock().jobs.is_empty() || queue.workers.get_queue_length() > 0 {
+                    break;
+                }
+            }
+            queue.state.lock().worker_count -= 1;
             queue.request_worker();
             ControlFlow::Continue(())
         }));
     }
 
     fn request_worker_if_behind(self: &Arc<Self>, now: Instant) {
-        if self.count_delayed_reads(now) > 0 {
+        if self.state.lock().needs_worker(now) {
             self.request_worker();
         }
     }
@@ -190,11 +226,14 @@ mod tests {
     use tokio::sync::oneshot::Receiver;
     use tokio::sync::oneshot::error::TryRecvError;
 
-    use super::super::{Deferrable, Pool, SingleRead};
+    use super::super::{Interactive, Pool, SingleRead};
     use super::*;
 
     fn create_queue() -> Arc<JobQueue> {
-        JobQueue::new(Pool::start("read", Deferrable, 0, 0).unwrap().0.clone())
+        JobQueue::new(
+            Pool::start("read", Interactive, 0, 0).unwrap().0.clone(),
+            || true,
+        )
     }
 
     fn push_read(
@@ -213,10 +252,17 @@ mod tests {
         for _ in 0..3 {
             let shared: Arc<Mutex<Vec<Receiver<()>>>> = Arc::clone(&receivers);
             let check = move || assert_eq!(shared.lock()[0].try_recv(), Err(TryRecvError::Empty));
-            (receivers.lock()).push(push_read(&queue, Instant::now(), check));
+            receivers
+                .lock()
+                .push(push_read(&queue, Instant::now(), check));
         }
         queue.run_batch(Duration::from_secs(600));
-        assert!((receivers.lock().iter_mut()).all(|output| output.try_recv().is_ok()));
+        assert!(
+            receivers
+                .lock()
+                .iter_mut()
+                .all(|output| output.try_recv().is_ok())
+        );
     }
 
     #[test]
@@ -225,6 +271,20 @@ mod tests {
         let _receivers = [(); 3].map(|()| push_read(&queue, Instant::now(), read));
         queue.run_batch(TIME_SLICE);
         assert_eq!(queue.state.lock().read_count, 2);
+    }
+
+    #[test]
+    fn a_backlog_that_ends_in_time_gets_no_further_worker() {
+        let (queue, start) = (create_queue(), Instant::now());
+        let _receivers = [(); 30].map(|()| push_read(&queue, start, || ()));
+        let needs_worker = |delay_ms, read_micros, worker_count| {
+            let mut state = queue.state.lock();
+            state.read_duration = Duration::from_micros(read_micros);
+            state.worker_count = worker_count;
+            state.needs_worker(start + Duration::from_millis(delay_ms))
+        };
+        assert!(!needs_worker(6, 100, 0) && needs_worker(8, 100, 0));
+        assert!(needs_worker(6, 200, 0) && !needs_worker(6, 200, 1));
     }
 
     #[test]

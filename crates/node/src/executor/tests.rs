@@ -2,8 +2,8 @@ use std::sync::Barrier;
 use std::thread;
 
 use futures::future::try_join_all;
-use rustix::time::{ClockId, clock_gettime};
 use tidegate_core::preemption::yield_thread;
+use tidegate_scheduler::read_thread_cpu_time;
 use tokio::sync::mpsc;
 
 use super::*;
@@ -20,7 +20,7 @@ fn create_schedule(timeout: Duration) -> ReadSchedule {
         is_deadline_strict: true,
         collection_hash: 0,
         request_bytes: 0,
-        is_bulk: false,
+        is_batch_subquery: false,
     }
 }
 
@@ -30,9 +30,9 @@ fn run_until_cancelled() {
 
 /// Returns whether several time slices of computation passed without a cancellation.
 fn run_for_several_slices() -> bool {
-    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let end = read_cpu_time() + 4 * TIME_SLICE;
-    (std::iter::repeat_with(yield_thread).take_while(|_| read_cpu_time() < end))
+    let end = read_thread_cpu_time() + 4 * TIME_SLICE;
+    std::iter::repeat_with(yield_thread)
+        .take_while(|_| read_thread_cpu_time() < end)
         .all(|result| result.is_ok())
 }
 
@@ -53,7 +53,7 @@ async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
     let schedule = create_schedule(LONG_TIMEOUT);
     let (sender, mut receiver) = mpsc::channel::<()>(1);
     let endless_reads = Vec::from_iter(vec![sender; 8].into_iter().map(|sender| {
-        executor.run_expensive(schedule, move || {
+        executor.run_bulk(schedule, move || {
             let _sender = &sender;
             run_until_cancelled();
         })
@@ -63,7 +63,7 @@ async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
             collection_hash,
             ..schedule
         };
-        let output = executor.run_expensive(schedule, run_for_several_slices);
+        let output = executor.run_bulk(schedule, run_for_several_slices);
         assert_eq!(output.await, Ok(true));
     }
     drop(endless_reads);
@@ -71,42 +71,34 @@ async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
 }
 
 #[tokio::test]
-async fn a_full_queue_of_bulk_reads_sheds_no_other_read() {
+async fn a_full_queue_of_batch_subqueries_sheds_no_other_read() {
     let (executor, schedule) = (start_executor(1), create_schedule(LONG_TIMEOUT));
-    let bulk_schedule = ReadSchedule {
-        is_bulk: true,
+    let batch_subquery_schedule = ReadSchedule {
+        is_batch_subquery: true,
         ..schedule
     };
     let lock = Arc::new(tokio::sync::Mutex::new(()));
     let _guard = lock.lock().await;
-    let _bulk_reads = Vec::from_iter((0..=BULK_QUEUE_CAPACITY).map(|_| {
+    let _batch_subqueries = Vec::from_iter((0..=BATCH_SUBQUERY_QUEUE_CAPACITY).map(|_| {
         let lock = Arc::clone(&lock);
-        executor.run_expensive(bulk_schedule, move || drop(lock.blocking_lock()))
+        executor.run_bulk(batch_subquery_schedule, move || drop(lock.blocking_lock()))
     }));
-    let read = executor.run_expensive(schedule, || ());
+    let read = executor.run_bulk(schedule, || ());
     let output = tokio::time::timeout(Duration::from_secs(30), read).await;
     assert_eq!(output, Ok(Ok(())));
 }
 
 #[tokio::test]
-async fn a_bulk_read_gets_the_idle_priority_beside_many_reads_or_subqueries() {
+async fn long_reads_and_short_batch_subqueries_are_charged_to_the_bulk_class() {
     let executor = start_executor(1);
-    let schedule = ReadSchedule {
-        is_bulk: true,
-        ..create_schedule(LONG_TIMEOUT)
-    };
-    for rate in [
-        &executor.reads_per_second,
-        &executor.ordinary_subqueries_per_second,
-    ] {
-        for (value, expected) in [
-            (MIN_BUSY_READS_PER_SECOND, "read-bulk-idle"),
-            (0, "read-bulk"),
-        ] {
-            rate.store(value, Ordering::Relaxed);
-            let get_thread_name = || thread::current().name().unwrap().to_owned();
-            let thread_name = executor.run_expensive(schedule, get_thread_name).await;
-            assert_eq!(thread_name.unwrap(), expected);
+    let mut schedule = create_schedule(LONG_TIMEOUT);
+    let reads: [fn() -> bool; 2] = [run_for_several_slices, || true];
+    for (read, is_batch_subquery) in reads.into_iter().zip([false, true]) {
+        schedule.is_batch_subquery = is_batch_subquery;
+        let initial_cpu_time = Bulk.get_cpu_time();
+        while Bulk.get_cpu_time() == initial_cpu_time {
+            assert_eq!(executor.run_bulk(schedule, read).await, Ok(true));
+            assert!(Instant::now() < schedule.deadline);
         }
     }
 }
@@ -115,14 +107,15 @@ async fn a_bulk_read_gets_the_idle_priority_beside_many_reads_or_subqueries() {
 async fn a_running_read_stops_at_its_deadline() {
     let executor = start_executor(1);
     let schedule = create_schedule(Duration::from_secs(1));
-    let output = executor.run_expensive(schedule, run_until_cancelled).await;
+    let output = executor.run_bulk(schedule, run_until_cancelled).await;
     assert!(output.unwrap_err().message.contains("timeout_ms"));
 }
 
 #[tokio::test]
 async fn a_read_in_a_batch_is_cancelled_at_the_end_of_its_time_slice() {
     let executor = start_executor(1);
-    let output = executor.run_cheap(|context| run_for_time_slice(context.now, run_until_cancelled));
+    let output =
+        executor.run_interactive(|context| run_for_time_slice(context.now, run_until_cancelled));
     assert_eq!(output.await, Ok(None));
 }
 
@@ -131,7 +124,7 @@ async fn queued_reads_run_on_all_workers() {
     let (executor, barrier) = (start_executor(4), Arc::new(Barrier::new(4)));
     let reads = (0..4).map(|index| {
         let barrier = Arc::clone(&barrier);
-        executor.run_expensive(create_schedule(LONG_TIMEOUT), move || {
+        executor.run_bulk(create_schedule(LONG_TIMEOUT), move || {
             barrier.wait();
             index
         })
@@ -143,13 +136,13 @@ async fn queued_reads_run_on_all_workers() {
 async fn a_full_queue_and_an_expired_timeout_shed_the_read() {
     let (executor, barrier) = (start_executor(1), Arc::new(Barrier::new(2)));
     let worker_barrier = Arc::clone(&barrier);
-    let blocking = executor.run_expensive(create_schedule(LONG_TIMEOUT), move || {
+    let blocking = executor.run_bulk(create_schedule(LONG_TIMEOUT), move || {
         worker_barrier.wait();
         worker_barrier.wait();
     });
     barrier.wait();
-    let submit = |timeout| executor.run_expensive(create_schedule(timeout), || ());
-    let expired = [Duration::ZERO; EXPENSIVE_QUEUE_CAPACITY].map(submit);
+    let submit = |timeout| executor.run_bulk(create_schedule(timeout), || ());
+    let expired = [Duration::ZERO; BULK_QUEUE_CAPACITY].map(submit);
     assert!(submit(LONG_TIMEOUT).await.is_err());
     thread::sleep(2 * MIN_TIMEOUT);
     barrier.wait();
@@ -162,13 +155,13 @@ async fn a_full_queue_and_an_expired_timeout_shed_the_read() {
 #[tokio::test]
 async fn workers_take_the_reads_that_their_thread_does_not_reach_in_time() {
     let (executor, barrier) = (start_executor(2), Arc::new(Barrier::new(3)));
-    let slow_read = executor.run_cheap(|_| {
+    let slow_read = executor.run_interactive(|_| {
         thread::sleep(2 * queue::MAX_LOCAL_DELAY);
         thread::current().id()
     });
     // They finish only if this thread and both workers each take one.
     let reads = Vec::from_iter(vec![barrier; 3].into_iter().map(|barrier| {
-        executor.run_cheap(move |_| {
+        executor.run_interactive(move |_| {
             barrier.wait();
         })
     }));
@@ -209,7 +202,7 @@ async fn reads_are_refused_while_other_tasks_keep_the_thread_busy() {
     assert!(!executor.should_refuse_read(Arrival::Framed));
     let mut is_refused = false;
     for _ in 0..100 {
-        let output = executor.run_cheap(|_| ());
+        let output = executor.run_interactive(|_| ());
         thread::sleep(TASK_DURATION);
         is_refused = executor.should_refuse_read(Arrival::Framed);
         let _ = output.await;

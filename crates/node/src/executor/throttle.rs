@@ -1,7 +1,7 @@
 //! Sheds searches over shards before they start.
 //!
 //! A search fails if any of its shards sheds it, and the work of its other shards is then lost. So
-//! shards execute every ordinary search that they get, and each coordinator keeps only a few in
+//! shards execute every interactive search that they get, and each coordinator keeps only a few in
 //! flight. When any shard is overloaded they take longer, and a queue forms here.
 
 use std::time::Instant;
@@ -31,6 +31,7 @@ impl Throttle {
         &self,
         deadline: tokio::time::Instant,
     ) -> Result<SemaphorePermit<'_>, Shed> {
+        tidegate_scheduler::record_interactive_requests(1);
         let enqueued_at = Instant::now();
         let acquired = tokio::time::timeout_at(deadline, self.permits.acquire()).await;
         let permit = acquired.ok().and_then(Result::ok).ok_or(Shed::Overloaded)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidegate_core::limits::{DEFAULT_MAX_STALENESS_MS, DEFAULT_READ_TIMEOUT_MS};
-use tidegate_core::validation::{parse_timeout, parse_token};
+use tidegate_core::validation::parse_timeout;
 use tidegate_core::{Error, Result, SessionToken};
 use tidegate_proto::{Consistency, OnLag, ReadOptions};
 use tokio::time::Instant;
@@ -20,6 +20,8 @@ pub struct ReadRequirements {
     pub(crate) timeout: Duration,
     /// Whether the caller chose `timeout`, which then also ends a read that is running.
     pub(crate) is_deadline_strict: bool,
+    /// Whether the read has a filter, whose meaning depends on the cluster version.
+    pub(crate) has_filter: bool,
 }
 
 impl ReadRequirements {
@@ -34,15 +36,20 @@ impl ReadRequirements {
             .map_err(|_| refuse("consistency", options.consistency))?;
         let max_staleness_ms = options.max_staleness_ms.unwrap_or(DEFAULT_MAX_STALENESS_MS);
         Ok(Self {
-            token: parse_token(&options.token)?,
+            token: options.parse_tokens()?,
             on_lag,
             is_strong: consistency == Consistency::Strong,
             is_forwarded: options.is_forwarded,
             max_staleness: Duration::from_millis(max_staleness_ms.into()),
             arrived_at: Instant::now(),
             is_deadline_strict: options.timeout_ms.is_some(),
+            has_filter: false,
             timeout: parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS))?,
         })
+    }
+
+    pub(crate) fn with_filter(self, has_filter: bool) -> Self {
+        Self { has_filter, ..self }
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {

@@ -1,17 +1,19 @@
 //! What an index node knows about its cluster, all of it from the answers to its heartbeats.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tidegate_core::{
     ClusterIdentity, ClusterVersion, Error, ErrorCode, Result, SessionToken, Timestamp, Watermark,
 };
 use tidegate_log::host::read_boot_time;
-use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
+use tidegate_log::{ArrivalClock, EpochStart, Freshness, Identity, LogTime, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::coordinator::Link;
 use tidegate_shard::{ChangeSource, ShardKey, ShardMap, SketchTable};
@@ -25,7 +27,8 @@ use super::hosting::Hosting;
 use super::memory::MemoryMonitor;
 use super::{CUTOFF_MESSAGE, heartbeat};
 use crate::gate::GateSource;
-use crate::sharded::{CoordinatorSource, LinkSettings, RemoteLink};
+use crate::reads::VersionTimestamp;
+use crate::sharded::{LinkSettings, RemoteLink};
 
 /// The nodes of the cluster.
 #[derive(Clone, Default)]
@@ -42,7 +45,11 @@ pub(super) struct ClusterView {
     pub identity: Identity,
     pub cutoff: Mutex<CutoffDetector>,
     pub required_version: RequiredVersion,
+    version_timestamp: VersionTimestamp,
+    /// Whether the log node that answered last requires [`ClusterVersion::CURRENT`].
+    is_log_node_upgraded: AtomicBool,
     pub freshness: Freshness,
+    pub arrival_clock: ArrivalClock,
     pub membership: watch::Sender<Membership>,
     pub leader_id: ArcSwap<Option<String>>,
     pub links: Arc<LinkSettings>,
@@ -60,6 +67,8 @@ pub(super) struct ClusterView {
     epoch_learned_at: Mutex<Duration>,
     /// The index node from which each copy pulls, unless that is a log node.
     relays: ArcSwap<Vec<(ShardKey, Arc<RemoteLink>)>>,
+    /// The node that began each copy's last snapshot. Only it knows the cursor, whatever a new map says.
+    snapshot_sources: Arc<Mutex<HashMap<ShardKey, Arc<RemoteLink>>>>,
 }
 
 impl ClusterView {
@@ -78,7 +87,10 @@ impl ClusterView {
             identity: Identity::default(),
             cutoff: Mutex::new(CutoffDetector::new()),
             required_version,
+            version_timestamp: VersionTimestamp::default(),
+            is_log_node_upgraded: AtomicBool::new(false),
             freshness: Freshness::default(),
+            arrival_clock: ArrivalClock::default(),
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
             has_routes: AtomicBool::new(false),
@@ -89,6 +101,7 @@ impl ClusterView {
             newest_commit: AtomicU64::new(0),
             epoch_learned_at: Mutex::default(),
             relays: ArcSwap::default(),
+            snapshot_sources: Arc::default(),
             links,
         }
     }
@@ -101,7 +114,7 @@ impl ClusterView {
     fn find_relay(&self, key: ShardKey) -> Option<Arc<RemoteLink>> {
         let relays = self.relays.load();
         let (_, link) = relays.iter().find(|(other, _)| *other == key)?;
-        (self.required_version.get() >= ClusterVersion::V2).then(|| Arc::clone(link))
+        Some(Arc::clone(link))
     }
 
     fn update_relays(&self, map: &ShardMap) {
@@ -110,6 +123,9 @@ impl ClusterView {
             .find_node(node_id)
             .into_iter()
             .flat_map(|node| &node.copies);
+        self.snapshot_sources
+            .lock()
+            .retain(|key, _| copies.clone().any(|copy| copy.key == *key));
         let relays = copies.filter_map(|copy| {
             let relay = map.find_relay(node_id, copy.key)?;
             Some((copy.key, self.links.get_link(&relay.id, &relay.url)))
@@ -148,7 +164,7 @@ impl ClusterView {
 
     /// Returns the newest timestamp that a log node has reported as applied.
     pub fn get_newest_commit(&self) -> Timestamp {
-        Timestamp(self.newest_commit.load(Ordering::Relaxed))
+        Timestamp(self.newest_commit.load(Ordering::Acquire))
     }
 
     /// Returns an id with the cluster's time, so that this node's clock cannot make a write expire.
@@ -169,7 +185,7 @@ impl ClusterView {
     ///
     /// # Errors
     ///
-    /// Fails if the log node belongs to another cluster or to an earlier or abandoned epoch.
+    /// Fails if the log node is too old, or belongs to another cluster or to an earlier or abandoned epoch.
     pub fn record_answer(&self, answer: HeartbeatResponse, sent_at: Duration) -> Result<()> {
         if !self.identity.adopt_cluster_id(answer.cluster_id) {
             let message = format!("it belongs to another cluster, {:016x}", answer.cluster_id);
@@ -177,15 +193,23 @@ impl ClusterView {
         }
         let version = ClusterVersion::from_number(answer.cluster_version)
             .unwrap_or_else(|error| exit_on_uninterpretable_entry(error));
-        (self.required_version.raise(version))
+        let max_cluster_version = answer.max_cluster_version.max(answer.cluster_version);
+        if !ClusterVersion::accepts_peer(answer.cluster_version, max_cluster_version) {
+            return Err(Error::unavailable(ClusterVersion::MIGRATION_INSTRUCTION));
+        }
+        self.required_version
+            .raise(version)
             .map_err(|error| Error::unavailable(error.to_string()))?;
         let epoch = answer.epoch_starts.last().map_or(0, |start| start.epoch);
         let known_epoch = self.identity.get_applied_epoch();
-        let confirmed_at = (answer.confirmation).and_then(|confirmation| {
+        let confirmed_at = answer.confirmation.and_then(|confirmation| {
             sent_at.checked_sub(Duration::from_micros(confirmation.age_micros))
         });
         let is_descendant = known_epoch == 0
-            || (answer.epoch_starts.iter()).any(|start| start.epoch == known_epoch);
+            || answer
+                .epoch_starts
+                .iter()
+                .any(|start| start.epoch == known_epoch);
         // Only a later confirmation shows that the known epoch is the abandoned one.
         if !is_descendant && confirmed_at <= Some(*self.epoch_learned_at.lock()) {
             let message = format!("it is in epoch {epoch}, the cluster in epoch {known_epoch}");
@@ -196,15 +220,32 @@ impl ClusterView {
             let starts = answer.epoch_starts.iter().map(|start| EpochStart {
                 epoch: start.epoch,
                 recovered_timestamp: Timestamp(start.recovered_timestamp),
+                recovered_term: start.recovered_term,
             });
             self.identity.set_epoch_starts(&starts.collect::<Vec<_>>());
             self.newest_commit.store(0, Ordering::Relaxed);
         }
-        (self.newest_commit).fetch_max(answer.applied_timestamp, Ordering::Relaxed);
-        if let Some((confirmation, time)) = answer.confirmation.zip(confirmed_at) {
-            (self.freshness).record_proof(time, Timestamp(confirmation.timestamp));
+        if answer.version_timestamp != 0
+            && max_cluster_version == ClusterVersion::CURRENT.to_number()
+        {
+            self.version_timestamp
+                .set(Timestamp(answer.version_timestamp));
         }
-        (self.has_shared_backlog).store(answer.has_shared_backlog, Ordering::Relaxed);
+        self.is_log_node_upgraded
+            .store(version == ClusterVersion::CURRENT, Ordering::Release);
+        self.newest_commit
+            .fetch_max(answer.applied_timestamp, Ordering::Release);
+        if let Some((confirmation, time)) = answer.confirmation.zip(confirmed_at) {
+            self.freshness
+                .record_proof(time, Timestamp(confirmation.timestamp));
+        }
+        if let Some(clock_id) = answer.position_clock_id {
+            let position = LogTime::new(clock_id, answer.position_time_ms);
+            self.arrival_clock
+                .record_position(position, sent_at, read_boot_time());
+        }
+        self.has_shared_backlog
+            .store(answer.has_shared_backlog, Ordering::Relaxed);
         let leader_id = answer.leader_replica.map(tidegate_log::format_node_id);
         self.leader_id.store(Arc::new(leader_id));
         self.update_membership(epoch, answer);
@@ -245,7 +286,8 @@ impl ClusterView {
             membership.leader_replica,
         );
         if !sorted.is_empty() {
-            (self.log_nodes).store(Arc::new(sorted.into_iter().map(get_link).collect()));
+            self.log_nodes
+                .store(Arc::new(sorted.into_iter().map(get_link).collect()));
         }
     }
 }
@@ -269,31 +311,40 @@ impl ChangeSource for ClusterView {
         mut request: PullChangesRequest,
     ) -> BoxFuture<'static, Result<PullChangesResponse>> {
         // The node's first copy in each layout keeps the sketches.
-        let first_shard = (self
+        let first_shard = self
             .membership
             .borrow()
             .map
-            .find_node(&self.links.location.node_id))
-        .and_then(|node| {
-            node.copies
-                .iter()
-                .find(|copy| copy.key.layout == request.layout)
-        })
-        .map(|copy| copy.key.shard);
-        request.needs_sketches =
-            first_shard == Some(request.shard) && self.required_version.get() >= ClusterVersion::V2;
+            .find_node(&self.links.location.node_id)
+            .and_then(|node| {
+                node.copies
+                    .iter()
+                    .find(|copy| copy.key.layout == request.layout)
+            })
+            .map(|copy| copy.key.shard);
+        request.needs_sketches = first_shard == Some(request.shard);
         let key = ShardKey {
             layout: request.layout,
             shard: request.shard,
         };
-        let source = match (self.find_relay(key), source_index) {
-            (Some(relay), 0) => relay,
-            (relay, _) => self.get_log_node(source_index - usize::from(relay.is_some())),
-        };
-        match request.cursor {
-            0 => source.send(request),
-            _ => source.send_bulk(request),
+        if request.cursor != 0
+            && let Some(source) = self.snapshot_sources.lock().get(&key)
+        {
+            return source.send_bulk(request);
         }
+        let source = match self.find_relay(key) {
+            Some(relay) => (source_index % (self.log_nodes.load().len() + 1))
+                .checked_sub(1)
+                .map_or(relay, |index| self.get_log_node(index)),
+            None => self.get_log_node(source_index),
+        };
+        let snapshot_sources = Arc::clone(&self.snapshot_sources);
+        let response = source.send(request).inspect_ok(move |response| {
+            if response.snapshot.is_some() {
+                snapshot_sources.lock().insert(key, source);
+            }
+        });
+        response.boxed()
     }
 }
 
@@ -326,8 +377,10 @@ impl GateSource for SearchSource {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
-        token.validate_positions(|identity, timestamp| {
-            (self.cluster.identity).check_token(identity, timestamp, &self.cluster.freshness)
+        token.validate_positions(|term, timestamp| {
+            self.cluster
+                .identity
+                .check_token(term, timestamp, &self.cluster.freshness)
         })
     }
 
@@ -349,7 +402,12 @@ impl GateSource for SearchSource {
             // Most confirmations arrive before this delay, and so cause no ping.
             tokio::time::sleep(heartbeat::INTERVAL).await;
             let log_nodes = self.cluster.log_nodes.load_full();
-            join_all((log_nodes.iter()).map(|link| link.wait_for_silence(CUTOFF_DELAY))).await;
+            join_all(
+                log_nodes
+                    .iter()
+                    .map(|link| link.wait_for_silence(CUTOFF_DELAY)),
+            )
+            .await;
         };
         tokio::select! {
             biased;
@@ -368,18 +426,29 @@ impl GateSource for SearchSource {
     }
 }
 
-impl CoordinatorSource for SearchSource {
-    const NO_INDEXES: () = ();
-
-    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
+impl super::IndexNode {
+    /// Returns the cluster and its epoch, or `None` outside a cluster.
+    pub(crate) fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.cluster.identity.get()
     }
 
-    fn get_cluster_version(&self) -> ClusterVersion {
-        self.cluster.required_version.get()
+    /// Returns when the log recorded the current version, if a log node has reported that.
+    pub(crate) fn get_version_timestamp(&self) -> Option<Timestamp> {
+        self.cluster.version_timestamp.get()
     }
 
-    fn get_sketches(&self) -> Option<Arc<SketchTable>> {
+    /// Returns whether the log has recorded the current version, or is about to.
+    pub(crate) fn is_log_node_upgraded(&self) -> bool {
+        self.cluster.is_log_node_upgraded.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the node's cluster version is at least that of every write through `timestamp`.
+    pub(crate) fn is_version_known_at(&self, timestamp: Timestamp) -> bool {
+        self.cluster.get_newest_commit() >= timestamp
+    }
+
+    /// Returns the sketches of the active layout's rows, if the node receives them.
+    pub(crate) fn get_sketches(&self) -> Option<Arc<SketchTable>> {
         let assignments = self.hosting.assignments.load();
         assignments
             .iter()
@@ -388,9 +457,11 @@ impl CoordinatorSource for SearchSource {
             .shard
             .get_sketches()
     }
-}
 
-impl super::IndexNode {
+    pub(crate) fn get_arrival_clock(&self) -> &ArrivalClock {
+        &self.cluster.arrival_clock
+    }
+
     /// Returns the highest cluster version that a log node has reported.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         self.cluster.required_version.get()

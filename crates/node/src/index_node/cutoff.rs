@@ -59,7 +59,10 @@ impl CutoffDetector {
 
     /// Returns a log node that answers although it is cut off. It can serve reads that allow staleness.
     pub fn find_answering_log_node(&self) -> Option<Arc<RemoteLink>> {
-        let (link, _) = (self.failures.iter()).rfind(|(_, has_answered)| *has_answered)?;
+        let (link, _) = self
+            .failures
+            .iter()
+            .rfind(|(_, has_answered)| *has_answered)?;
         Some(Arc::clone(link))
     }
 }

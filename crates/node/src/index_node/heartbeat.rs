@@ -1,4 +1,8 @@
 //! Polls one log node at a time, so control traffic grows only linearly with the cluster.
+//!
+//! An answer proves the node's freshness, and carries the shard map when that has changed. The log
+//! nodes exchange the reports of their index nodes with the leader. Index nodes send each other no
+//! control traffic except pings to the copies that they use.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -31,6 +35,8 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(1500);
 /// How often a node that has failed over tests the nearest log node.
 const RETURN_INTERVAL: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// After this long without heartbeats, the map forgets a removed node anyway.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the answer to a heartbeat says about its log node.
 struct LogNodeState {
@@ -57,7 +63,8 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut warning_time = Instant::now();
     let mut previous_commit = Timestamp::ZERO;
     while let Some(node) = node.upgrade() {
-        (node.busy_percent).store(load_monitor.measure_busy_percent(), Ordering::Relaxed);
+        node.busy_percent
+            .store(load_monitor.measure_busy_percent(), Ordering::Relaxed);
         node.hosting.measure_lag(previous_commit);
         node.hosting.update_eviction_policies();
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
@@ -140,6 +147,28 @@ async fn hedge_confirmation<LogNode: Clone, Request: Future<Output = Option<Time
 }
 
 impl IndexNode {
+    /// Makes the map forget this node if it is drained, so that its next process joins as a new node.
+    pub(super) async fn leave_map(&self) {
+        let deadline = Instant::now() + LEAVE_TIMEOUT;
+        loop {
+            let log_node = self.cluster.get_current_log_node();
+            let answer = self.send_heartbeat(&log_node, false, INTERVAL).await;
+            let membership = self.cluster.membership.borrow().clone();
+            let own_node = membership.map.find_node(&self.reader.node_id);
+            let Some(own_node) = own_node.filter(|node| node.is_leaving) else {
+                return;
+            };
+            // Without an answer, the removal may have finished in a newer map.
+            if Instant::now() > deadline || (answer.is_ok() && !own_node.is_drained()) {
+                return;
+            }
+            self.hosting
+                .has_left
+                .store(own_node.is_drained(), Ordering::Relaxed);
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     async fn send_heartbeat(
         &self,
         log_node: &Arc<RemoteLink>,

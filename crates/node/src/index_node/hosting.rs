@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use arc_swap::ArcSwap;
@@ -50,6 +50,10 @@ impl SubquerySource for HostedCopy {
         Ok(self.shard.open_view_at(target, identity, timestamp))
     }
 
+    fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
+        self.shard.find_term(identity)
+    }
+
     fn retain_history(&self, timestamp: Timestamp) {
         self.shard.retain_history(timestamp);
     }
@@ -81,9 +85,12 @@ pub(super) struct Hosting {
     pub assignments: ArcSwap<Vec<Assignment>>,
     /// Whether the node was leaving in the last map that listed it.
     pub is_leaving: AtomicBool,
+    pub has_left: AtomicBool,
     /// Whether `assignments` come from a map of the cluster.
     has_map: AtomicBool,
     directory: PathBuf,
+    /// Held while copies start or stop. Their directories are in use then, but not in `assignments`.
+    directory_lock: tokio::sync::Mutex<()>,
     engine_options: EngineOptions,
     cluster: Arc<ClusterView>,
     indexing_delay: Mutex<Duration>,
@@ -119,8 +126,10 @@ impl Hosting {
         Ok(Self {
             assignments: ArcSwap::default(),
             is_leaving: AtomicBool::new(false),
+            has_left: AtomicBool::new(false),
             has_map: AtomicBool::new(false),
             directory,
+            directory_lock: tokio::sync::Mutex::default(),
             engine_options: EngineOptions {
                 thread_count: config.thread_count,
                 ..crate::space::build_engine_options()
@@ -139,7 +148,8 @@ impl Hosting {
     /// Returns the lowest watermark of the copies that coordinators prefer, if there are any.
     pub fn get_serving_watermark(&self) -> Option<Watermark> {
         let assignments = self.assignments.load();
-        (assignments.iter())
+        assignments
+            .iter()
             .filter(|entry| entry.is_active && entry.state == CopyState::Serving)
             .map(|entry| entry.copy.shard.get_watermark())
             .min()
@@ -170,8 +180,9 @@ impl Hosting {
     pub fn update_eviction_policies(&self) {
         let assignments = self.assignments.load();
         let has_active_copy = assignments.iter().any(|entry| entry.is_active);
-        let has_other_copy =
-            (assignments.iter()).any(|entry| !entry.is_active && entry.copy.shard.is_loaded());
+        let has_other_copy = assignments
+            .iter()
+            .any(|entry| !entry.is_active && entry.copy.shard.is_loaded());
         for entry in assignments.iter() {
             entry.copy.shard.set_eviction_policy(match entry.is_active {
                 false if has_active_copy => EvictionPolicy::Immediate,
@@ -185,7 +196,9 @@ impl Hosting {
     /// Returns whether a copy is loading its rows or indexing them.
     pub fn is_building(&self) -> bool {
         let assignments = self.assignments.load();
-        (assignments.iter()).any(|entry| !entry.copy.shard.has_caught_up())
+        assignments
+            .iter()
+            .any(|entry| !entry.copy.shard.has_caught_up())
     }
 
     pub fn subscribe_watermarks(&self) -> watch::Receiver<()> {
@@ -202,16 +215,19 @@ impl Hosting {
 
     /// Removes what was deleted through `timestamp` from every copy, and the copies of a node that
     /// the cluster has removed.
-    pub async fn purge_files(&self, timestamp: Timestamp) -> io::Result<()> {
+    pub async fn purge_files(
+        &self,
+        timestamp: Timestamp,
+        promotion_time: Instant,
+    ) -> io::Result<()> {
         let mut result = match self.has_map.load(Ordering::Acquire) {
             true => self.remove_unassigned_directories().await,
             false => Err(io::Error::other("the node has not received the shard map")),
         };
         for Assignment { copy, .. } in self.assignments.load_full().iter() {
-            let mut copy_result = copy.shard.purge_files(timestamp).await;
+            let mut copy_result = copy.shard.purge_files(timestamp, promotion_time).await;
             if self.find_copy(copy.key).is_none() {
                 // A new map has dropped the copy meanwhile, so only its removal must succeed.
-                copy.shard.remove().await;
                 copy_result = self.remove_unassigned_directories().await;
             }
             result = result.and(copy_result);
@@ -226,6 +242,7 @@ impl Hosting {
 
     /// Starts the copies that `map` assigns to this node, and deletes all others.
     async fn apply_map(&self, map: &ShardMap) {
+        let directory_guard = self.directory_lock.lock().await;
         let node_id = &self.cluster.links.location.node_id;
         let own_node = map.find_node(node_id);
         if let Some(node) = own_node {
@@ -236,21 +253,24 @@ impl Hosting {
             let indexing_delay = self.indexing_delay.lock();
             let copies = own_node.into_iter().flat_map(|node| &node.copies);
             let assignments = copies.map(|copy| Assignment {
-                copy: (self.find_copy(copy.key))
-                    .unwrap_or_else(|| self.start_copy(copy.key, *indexing_delay)),
+                copy: self
+                    .find_copy(copy.key)
+                    .unwrap_or_else(|| self.start_copy(map, copy.key, *indexing_delay)),
                 is_active: Some(copy.key.layout) == active_layout,
                 state: copy.state,
                 is_last_copy: is_last_copy(map, node_id, copy.key),
             });
             self.assignments.swap(Arc::new(assignments.collect()))
         };
-        (self.has_map).fetch_or(!map.nodes.is_empty(), Ordering::Release);
+        self.has_map
+            .fetch_or(!map.nodes.is_empty(), Ordering::Release);
         for Assignment { copy, .. } in previous.iter() {
             if self.find_copy(copy.key).is_none() {
                 tracing::info!(copy.key.layout, copy.key.shard, "removing a shard");
                 copy.shard.remove().await;
             }
         }
+        drop(directory_guard);
         // A map without this node may only be older than its directories.
         if own_node.is_some()
             && let Err(error) = self.remove_unassigned_directories().await
@@ -259,15 +279,23 @@ impl Hosting {
         }
     }
 
-    fn start_copy(&self, key: ShardKey, indexing_delay: Duration) -> Arc<HostedCopy> {
+    fn start_copy(
+        &self,
+        map: &ShardMap,
+        key: ShardKey,
+        indexing_delay: Duration,
+    ) -> Arc<HostedCopy> {
         tracing::info!(key.layout, key.shard, "hosting a shard");
         let memory_limit = Some(self.cluster.memory.get_usage().limit_bytes)
             .filter(|&bytes| bytes > 0)
             .unwrap_or(u64::MAX);
+        let layout = map.list_layouts().find(|layout| layout.id == key.layout);
         let config = HostedShardConfig {
             key,
+            shard_count: layout.map_or(1, |layout| layout.shard_count),
             directory: self.directory.join(format_directory_name(key)),
-            quarantine_directory: (self.directory)
+            quarantine_directory: self
+                .directory
                 .with_file_name(format!("{DIVERGED_PREFIX}{}", format_directory_name(key))),
             engine_options: self.engine_options.clone(),
             sketch_bytes: (memory_limit / SKETCH_MEMORY_DIVISOR).min(MAX_SKETCH_BYTES) as usize,
@@ -284,15 +312,12 @@ impl Hosting {
 
     /// Deletes the copies that were reassigned while the node was stopped, and no other files.
     async fn remove_unassigned_directories(&self) -> io::Result<()> {
+        let _directory_guard = self.directory_lock.lock().await;
         let mut entries = tokio::fs::read_dir(&self.directory).await?;
         while let Some(entry) = entries.next_entry().await? {
             let key = entry.file_name().to_str().and_then(parse_directory_name);
             if key.is_some_and(|key| self.find_copy(key).is_none()) {
-                match tokio::fs::remove_dir_all(entry.path()).await {
-                    // The copy's own task has removed it first.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    result => result?,
-                }
+                tokio::fs::remove_dir_all(entry.path()).await?;
             }
         }
         Ok(())
@@ -342,7 +367,9 @@ pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>)
 }
 
 async fn fetch_layout(cluster: &ClusterView, layout: LayoutId) -> Result<Layout> {
-    let answer = (cluster.get_current_log_node()).send_bulk(GetLayoutRequest { layout });
+    let answer = cluster
+        .get_current_log_node()
+        .send_bulk(GetLayoutRequest { layout });
     let answer = tokio::time::timeout(LAYOUT_TIMEOUT, answer).await;
     let answer = answer.map_err(|_| Error::unavailable(format!("no answer in {LAYOUT_TIMEOUT:?}")));
     let layout = Layout::decode(&answer??.layout);

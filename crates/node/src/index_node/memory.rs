@@ -1,4 +1,4 @@
-//! Watches an index node's memory. See `journal/space-alarm.md`.
+//! Watches an index node's memory. See `journal/decisions/serving/space-alarm.md`.
 
 use std::sync::Arc;
 
@@ -49,6 +49,7 @@ impl MemoryMonitor {
     pub fn measure_usage(&self) {
         let usage = measure_memory(*self.injected_limit_bytes.lock());
         *self.usage.lock() = usage;
+        tidegate_store::disk::set_cache_bytes(usage.get_free_bytes());
         if usage.get_used_ratio() >= MEMORY_ALARM_RATIO {
             tidegate_kernels::release_free_memory();
         }

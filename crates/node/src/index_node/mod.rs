@@ -4,7 +4,6 @@
 //! freshness and the shard map, and the change streams bring the rows.
 
 mod cluster;
-mod cluster_file;
 mod cutoff;
 mod heartbeat;
 mod hosting;
@@ -13,21 +12,22 @@ mod memory;
 mod status;
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidegate_client::ClusterBinding;
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
+use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_proto::{
-    BatchSearchRequest, OnLag, Operation, PullChangesRequest, PurgeNodeRequest, ReadOperation,
-    SearchRequest, WriteOperation, WriteRequest, request, response,
+    OnLag, PullChangesRequest, PurgeNodeRequest, ReadOperation, WriteOperation, request, response,
 };
 use tidegate_shard::ShardKey;
 use tokio_util::sync::CancellationToken;
 
 use self::cluster::{ClusterView, SearchSource};
 use self::hosting::{HostedCopy, Hosting};
+use crate::cluster_file;
 use crate::forwarding::{Forwarder, hide_credential_error};
 use crate::gate::ReadRequirements;
 use crate::node::{refuse_role, wrap_result};
@@ -86,7 +86,7 @@ impl IndexNode {
             stop: CancellationToken::new(),
         });
         let tasks = futures::future::join4(
-            cluster_file::save_cluster_id(
+            record_cluster_id(
                 Arc::clone(&node.cluster),
                 node.config.data_directory.clone(),
             ),
@@ -113,12 +113,6 @@ impl IndexNode {
     pub(crate) async fn execute(&self, request: request::Body) -> response::Body {
         use request::Body;
         match request {
-            Body::Search(request) => {
-                wrap_result::<SearchRequest>(Box::pin(self.reader.coordinate(request)).await)
-            }
-            Body::BatchSearch(request) if !request.searches.is_empty() => {
-                wrap_result::<BatchSearchRequest>(Box::pin(self.reader.coordinate(request)).await)
-            }
             Body::Status(_) => response::Body::Status(self.get_status()),
             request => Box::pin(self.proxy_request(request)).await,
         }
@@ -133,23 +127,37 @@ impl IndexNode {
             Body::Get(request) => self.proxy_read(request).await,
             Body::GetCollection(request) => self.proxy_read(request).await,
             Body::ListCollections(request) => self.proxy_read(request).await,
-            Body::Write(request) => self.proxy_row_write(request).await,
+            Body::Write(request) => self.proxy_write(request).await,
             Body::CreateCollection(request) => self.proxy_write(request).await,
+            Body::UpdateCollection(request) => self.proxy_write(request).await,
             Body::DeleteCollection(request) => self.proxy_write(request).await,
+            Body::CreateKey(request) => self.proxy_write(request).await,
+            Body::DeleteKey(request) => self.proxy_write(request).await,
+            Body::ListKeys(request) => self.proxy_read(request).await,
+            Body::FindKey(request) => self.proxy_read(request).await,
             Body::PurgeNode(request) => {
                 wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
             }
             Body::PullChanges(request) => {
                 wrap_result::<PullChangesRequest>(self.relay_changes(request).await)
             }
+            Body::SetAlias(request) => self.proxy_write(request).await,
+            Body::DeleteAlias(request) => self.proxy_write(request).await,
             Body::CommitRestore(request) => self.proxy_write(request).await,
             Body::RebuildIndex(request) => self.proxy_write(request).await,
             _ => response::Body::Error(refuse_role(&self.reader.node_id, "a log node").into()),
         }
     }
 
+    async fn proxy_read<R: ReadOperation>(&self, request: R) -> response::Body {
+        wrap_result::<R>(self.read_from_log_node(request).await)
+    }
+
     /// Asking a log node for rows is like asking a shard, so it does not count as forwarding.
-    async fn proxy_read<R: ReadOperation>(&self, mut request: R) -> response::Body {
+    pub(crate) async fn read_from_log_node<R: ReadOperation>(
+        &self,
+        mut request: R,
+    ) -> Result<R::Response> {
         let read = async {
             let requirements = ReadRequirements::parse(request.get_options_mut())?;
             let is_cut_off = self.cluster.is_cut_off();
@@ -185,18 +193,18 @@ impl IndexNode {
                     }
                 }
             };
-            (R::get_receipt_mut(&mut response).served_by).clone_from(&self.reader.node_id);
+            R::get_receipt_mut(&mut response)
+                .served_by
+                .clone_from(&self.reader.node_id);
             admit_response(response)
         };
-        wrap_result::<R>(read.await.map_err(|error: Error| {
-            match error.code {
-                ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => {
-                    build_refusal(error.message, self.get_serving_watermark())
-                        .with_retry_after_ms(heartbeat::INTERVAL.as_millis() as u32)
-                }
-                _ => error,
+        read.await.map_err(|error: Error| match error.code {
+            ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => {
+                build_refusal(error.message, self.get_serving_watermark())
+                    .with_retry_after_ms(heartbeat::INTERVAL.as_millis() as u32)
             }
-        }))
+            _ => error,
+        })
     }
 
     /// Returns the log node for a read that gets a single attempt.
@@ -211,41 +219,22 @@ impl IndexNode {
         log_node.ok_or_else(|| Error::unavailable(CUTOFF_MESSAGE))
     }
 
-    /// At version 1 the connection refuses some deletes, of which an old node may have accepted a copy.
-    async fn proxy_row_write(&self, mut request: WriteRequest) -> response::Body {
-        let may_be_repeat = self.get_cluster_version() == ClusterVersion::V1
-            && !request.delete_filter.is_empty()
-            && request.delete_if.is_none()
-            && !request.get_options_mut().request_id.is_empty();
-        if !may_be_repeat {
-            return self.proxy_write(request).await;
-        }
-        let query = WriteRequest {
-            options: request.options.clone(),
-            ..WriteRequest::create_outcome_query(&request.collection)
-        };
-        let is_refusal = |body: &response::Body| {
-            WriteRequest::unwrap_response(body.clone())
-                .is_err_and(|error| error.code == ErrorCode::FailedPrecondition)
-        };
-        let response = self.proxy_write(request).await;
-        if !is_refusal(&response) {
-            return response;
-        }
-        let first_response = self.proxy_write(query).await;
-        if is_refusal(&first_response) {
-            response
-        } else {
-            first_response
-        }
-    }
-
-    async fn proxy_write<W: WriteOperation>(&self, request: W) -> response::Body {
+    async fn proxy_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
         if self.cluster.is_cut_off() {
             return wrap_result::<W>(Err(Error::unavailable(CUTOFF_MESSAGE)));
         }
+        if crate::writes::has_unanchored_arrival(request.get_options_mut())
+            && !self.is_ready_for_writes()
+        {
+            return wrap_result::<W>(Err(Error::unavailable(
+                "the write has no request_id, and this index node has not reached a leader since its start",
+            )));
+        }
         let create_request_id = || self.cluster.create_request_id();
-        let response = (self.reader.forwarder).proxy_write(request, create_request_id);
+        let response = self
+            .reader
+            .forwarder
+            .proxy_write(request, create_request_id);
         wrap_result::<W>(response.await)
     }
 
@@ -273,7 +262,8 @@ impl IndexNode {
 
     /// Returns the watermark that the node reports to coordinators.
     pub(crate) fn get_serving_watermark(&self) -> Watermark {
-        (self.hosting.get_serving_watermark())
+        self.hosting
+            .get_serving_watermark()
             .unwrap_or(Watermark(self.cluster.get_newest_commit()))
     }
 
@@ -282,10 +272,12 @@ impl IndexNode {
         let is_disk_full = faults.log.is_disk_full || faults.space.available_disk_bytes == Some(0);
         tidegate_store::file::simulate_full_disk(&self.config.data_directory, is_disk_full);
         let stream_delay = faults.log.peer_delay + faults.log.log_delivery_delay;
-        (self.hosting).set_indexing_delay(faults.indexing_delay + stream_delay);
+        self.hosting
+            .set_indexing_delay(faults.indexing_delay + stream_delay);
     }
 
     pub(crate) async fn shutdown(&self) {
+        self.leave_map().await;
         self.stop.cancel();
         self.hosting.shutdown().await;
     }
@@ -298,12 +290,30 @@ impl Drop for IndexNode {
 }
 
 impl Purge for IndexNode {
-    async fn purge_files(&self, timestamp: Timestamp, min_age: Duration) -> io::Result<()> {
+    async fn purge_files(
+        &self,
+        timestamp: Timestamp,
+        min_age: Duration,
+        promotion_time: Instant,
+    ) -> io::Result<()> {
         // First, because a copy can move its rows into a quarantine meanwhile.
-        let result = self.hosting.purge_files(timestamp).await;
+        let result = self.hosting.purge_files(timestamp, promotion_time).await;
         let directory = self.config.data_directory.clone();
         // The log nodes hold every row of a shard.
         let remove = move || purge::remove_quarantines(&directory, min_age, true);
         result.and(tokio::task::spawn_blocking(remove).await?)
+    }
+}
+
+/// Waits until the node has joined a cluster, and stores its id in `data_directory`.
+async fn record_cluster_id(cluster: Arc<ClusterView>, data_directory: PathBuf) {
+    let mut membership = cluster.membership.subscribe();
+    drop(
+        membership
+            .wait_for(|membership| !membership.log_nodes.is_empty())
+            .await,
+    );
+    if let Some(identity) = cluster.identity.get() {
+        cluster_file::save_cluster_id(identity.cluster_id, data_directory);
     }
 }

@@ -1,4 +1,8 @@
 //! What an index node reports about itself. None of it needs a peer.
+//!
+//! The node is ready when it has the active layout and its copies in that layout are caught up. An
+//! index backlog that at least half of a shard's other copies have too, as in a restore, does not
+//! count. No node is ready while a shard has no ready copy.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,6 +14,7 @@ use tidegate_proto::{
     BuildVersion, ChecksumStatus, CopyReport, IndexNodeReport, IndexNodeStatus, LogNode,
     MemberStatus, NodeRole, NodeState, ShardStatus, StatusResponse,
 };
+use tidegate_scheduler::WorkClass;
 
 use super::IndexNode;
 use super::hosting::HostedCopy;
@@ -32,8 +37,10 @@ impl IndexNode {
             return false;
         };
         let assignments = self.hosting.assignments.load();
-        let mut copies =
-            (assignments.iter().filter(|entry| entry.is_active)).map(|entry| &entry.copy);
+        let mut copies = assignments
+            .iter()
+            .filter(|entry| entry.is_active)
+            .map(|entry| &entry.copy);
         let is_fresh = |copy: &HostedCopy| {
             copy.shard.get_watermark().covers(floor)
                 || self.cluster.has_shared_backlog.load(Ordering::Relaxed)
@@ -57,7 +64,8 @@ impl IndexNode {
     pub(crate) fn get_state(&self) -> NodeState {
         let leader_id = Option::clone(&self.cluster.leader_id.load());
         let state =
-            (self.reader).build_state(leader_id, self.is_ready(), self.get_serving_watermark());
+            self.reader
+                .build_state(leader_id, self.is_ready(), self.get_serving_watermark());
         let busy_percent = self.busy_percent.load(Ordering::Relaxed);
         NodeState {
             busy_percent,
@@ -96,19 +104,24 @@ impl IndexNode {
 
     fn get_checksum_status(&self) -> ChecksumStatus {
         let assignments = self.hosting.assignments.load();
-        let copies: Vec<_> = (assignments.iter())
+        let copies: Vec<_> = assignments
+            .iter()
             .map(|entry| entry.copy.shard.get_verification())
             .collect();
         let is_divergent = copies.iter().any(|copy| copy.is_divergent);
         let problem = "a copy of a shard differs from the log, and waits for its rebuild";
         build_checksum_status(
             if is_divergent {
-                ChecksumState::Divergent
+                ChecksumState::ChecksumMismatch
             } else {
                 ChecksumState::Consistent
             },
             is_divergent.then(|| problem.into()),
-            (copies.iter().map(|copy| copy.verified_timestamp).min()).unwrap_or_default(),
+            copies
+                .iter()
+                .map(|copy| copy.verified_timestamp)
+                .min()
+                .unwrap_or_default(),
             copies.iter().filter_map(|copy| copy.divergence_time).max(),
         )
     }
@@ -146,12 +159,15 @@ impl IndexNode {
             is_ready: self.is_ready(),
             copies,
             reads_per_second: self.reader.get_reads_per_second(),
+            busy_percent: self.busy_percent.load(Ordering::Relaxed),
             memory_limit_bytes: memory.limit_bytes,
             // Scaled, so that the memory of other processes counts too.
             memory_used_bytes: (memory.get_used_ratio() * memory.limit_bytes as f64) as u64,
             memory_other_bytes: memory.other_bytes,
             can_reuse_memory: self.cluster.memory.can_reuse_memory(row_count),
             is_leaving: self.hosting.is_leaving.load(Ordering::Relaxed),
+            has_left: self.hosting.has_left.load(Ordering::Relaxed),
+            ingest_cores: WorkClass::Ingest.get_rate().map(|rate| rate as f32),
             core_count: self.config.thread_count as u32,
             build: Some(BuildVersion::get_current()),
         }
@@ -162,7 +178,8 @@ impl IndexNode {
         let state = self.get_state();
         let membership = self.cluster.membership.borrow().clone();
         let assignments = self.hosting.assignments.load();
-        let engines: Vec<_> = (assignments.iter())
+        let engines: Vec<_> = assignments
+            .iter()
             .filter_map(|entry| Some((entry.copy.key, entry.copy.shard.get_engine_status()?)))
             .collect();
         let indexes = engines.iter().flat_map(|(key, engine)| {
@@ -192,6 +209,7 @@ impl IndexNode {
                 },
                 watermark: if is_own { state.watermark } else { 0 },
                 build: is_own.then(BuildVersion::get_current),
+                ..IndexNodeStatus::default()
             }
         });
         let shards = self
@@ -220,7 +238,8 @@ impl IndexNode {
             cluster_id: self.cluster.identity.get().map(format_cluster_id),
             recovery_cause: None,
             space_alarm: None,
-            catch_up: (engines.iter())
+            catch_up: engines
+                .iter()
                 .find_map(|(_, engine)| engine.catch_up.map(describe_indexing)),
             index_inserted_rows: engines.iter().map(|(_, engine)| engine.inserted_rows).sum(),
             index_nodes: index_nodes.collect(),

@@ -2,7 +2,7 @@
 
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
-use tidegate_core::{Result, RowKey};
+use tidegate_core::{ClusterVersion, Result};
 use tidegate_index::{CollectionInfo, ReadTarget, ReadView};
 use tidegate_proto::{
     Collection, GetCollectionRequest, GetCollectionResponse, ListCollectionsRequest,
@@ -17,13 +17,16 @@ fn build_collection(info: CollectionInfo<'_>) -> Collection {
         dimension: info.settings.dimension as u32,
         metric: info.settings.metric.to_string(),
         index: info.index_kind.to_string(),
+        vector_type: info.settings.vector_type.to_string(),
+        text_attributes: info.text_attributes.to_vec(),
+        aliases: info.aliases.to_vec(),
     }
 }
 
 impl LocalRead for GetCollectionRequest {
     type Parsed = ();
 
-    fn parse(&self) -> Result<()> {
+    fn parse(&self, _: ClusterVersion) -> Result<()> {
         validate_collection_name(&self.collection)
     }
 
@@ -31,11 +34,11 @@ impl LocalRead for GetCollectionRequest {
         ReadTarget::Rows(&self.collection)
     }
 
-    fn is_expensive(&self, (): &(), _: &ReadView) -> bool {
+    fn is_bulk(&self, (): &(), _: &ReadView) -> bool {
         false
     }
 
-    fn execute(&self, (): &(), view: &ReadView, _: &[RowKey]) -> Result<GetCollectionResponse> {
+    fn execute(&self, (): &(), view: &ReadView) -> Result<GetCollectionResponse> {
         Ok(GetCollectionResponse {
             collection: Some(build_collection(view.get_collection()?)),
             receipt: None,
@@ -46,7 +49,7 @@ impl LocalRead for GetCollectionRequest {
 impl LocalRead for ListCollectionsRequest {
     type Parsed = ();
 
-    fn parse(&self) -> Result<()> {
+    fn parse(&self, _: ClusterVersion) -> Result<()> {
         Ok(())
     }
 
@@ -54,11 +57,11 @@ impl LocalRead for ListCollectionsRequest {
         ReadTarget::Catalog
     }
 
-    fn is_expensive(&self, (): &(), _: &ReadView) -> bool {
+    fn is_bulk(&self, (): &(), _: &ReadView) -> bool {
         false
     }
 
-    fn execute(&self, (): &(), view: &ReadView, _: &[RowKey]) -> Result<ListCollectionsResponse> {
+    fn execute(&self, (): &(), view: &ReadView) -> Result<ListCollectionsResponse> {
         let mut collections: Vec<_> = view
             .list_collections()
             .into_iter()

@@ -16,8 +16,8 @@ use crate::batch::decode_request;
 use crate::executor::{BatchContext, Job};
 use crate::{BatchOutput, Node, ResponseAccount, wrap_result};
 
-/// The typical size of a response with 10 hits.
-const RESPONSE_BYTES: usize = 1024;
+/// The typical size of a response with 10 hits and a token that names 16 rows.
+const RESPONSE_BYTES: usize = 1280;
 
 /// A request that is executed without a future when it arrives in a frame.
 pub(crate) trait FramedSearch: ReusableMessage + Operation {
@@ -30,16 +30,14 @@ pub(crate) trait FramedSearch: ReusableMessage + Operation {
     fn recycle_read(&mut self, read: Self::Read);
 
     /// Writes what [`Read::build_response`] would return.
-    fn write_response(read: &Self::Read, view: &ReadView, writer: ResponseWriter<'_>)
-    -> Result<()>;
+    fn write_response(
+        read: &mut Self::Read,
+        view: &ReadView,
+        writer: ResponseWriter<'_>,
+    ) -> Result<Option<()>>;
 }
 
-/// Adds the response to the request with the given id to the output, or its future.
-type SearchExecutor<S> =
-    fn(&Node, (u64, &mut S), &mut BatchContext, &mut BatchOutput) -> Result<()>;
-
 struct SearchJob<S> {
-    execute: SearchExecutor<S>,
     node: Node,
     account: ResponseAccount,
     requests: std::vec::IntoIter<EncodedRequest>,
@@ -49,14 +47,12 @@ struct SearchJob<S> {
 }
 
 /// Queues `requests`, which are at least one `S`.
-pub(crate) fn start_searches<S: ReusableMessage + Operation>(
+pub(crate) fn start_searches<S: FramedSearch>(
     node: &Node,
     requests: Vec<EncodedRequest>,
-    execute: SearchExecutor<S>,
 ) -> BoxFuture<'static, BatchOutput> {
     let (sender, receiver) = oneshot::channel();
     node.get_executor().push_job(Box::new(SearchJob {
-        execute,
         node: node.clone(),
         account: ResponseAccount::get_current(),
         output: BatchOutput::with_capacity(requests.len() * RESPONSE_BYTES),
@@ -67,46 +63,33 @@ pub(crate) fn start_searches<S: ReusableMessage + Operation>(
     Box::pin(receiver.map(|output| output.expect("a job sends its output when it is dropped")))
 }
 
-/// Answers `request` from a view of the batch, or defers it.
-pub(crate) fn execute_search<S: FramedSearch>(
-    node: &Node,
-    (id, request): (u64, &mut S),
-    context: &mut BatchContext,
-    output: &mut BatchOutput,
-) -> Result<()> {
-    let read = request.take_read(node)?;
-    let writer = output.start_response(id);
-    let respond = |read: &_, view: &_| S::write_response(read, view, writer);
-    match try_read(&read, None, context, respond)? {
-        ControlFlow::Break(()) => {
-            request.recycle_read(read);
-            output.finish_response()
-        }
-        ControlFlow::Continue(deferral) => {
-            let response = resume_read(Box::new(read), Some(deferral));
-            output.defer(id, response.map(wrap_result::<S>));
-            Ok(())
-        }
-    }
-}
-
-impl<S: ReusableMessage> SearchJob<S> {
+impl<S: FramedSearch> SearchJob<S> {
+    /// Answers `request` from a view of the batch, or defers it.
     fn execute_search(
         &mut self,
         request: &EncodedRequest,
         context: &mut BatchContext,
     ) -> Result<()> {
         decode_request(request, &mut self.decoded)?;
-        (self.execute)(
-            &self.node,
-            (request.id, &mut self.decoded),
-            context,
-            &mut self.output,
-        )
+        let mut read = self.decoded.take_read(&self.node)?;
+        let writer = self.output.start_response(request.id);
+        let respond = |read: &mut _, view: &_| S::write_response(read, view, writer);
+        match try_read(&mut read, None, context, respond)? {
+            ControlFlow::Break(()) => {
+                self.decoded.recycle_read(read);
+                self.output.finish_response()
+            }
+            ControlFlow::Continue(deferral) => {
+                let response = resume_read(Box::new(read), Some(deferral));
+                self.output
+                    .defer(request.id, response.map(wrap_result::<S>));
+                Ok(())
+            }
+        }
     }
 }
 
-impl<S: ReusableMessage + Operation> Job for SearchJob<S> {
+impl<S: FramedSearch> Job for SearchJob<S> {
     fn get_remaining_count(&self) -> usize {
         self.requests.len()
     }
@@ -117,8 +100,9 @@ impl<S: ReusableMessage + Operation> Job for SearchJob<S> {
             .sender
             .as_ref()
             .is_some_and(|sender| !sender.is_closed())
-            && let Err(error) =
-                (self.account).run_function(|| self.execute_search(&request, context))
+            && let Err(error) = self
+                .account
+                .run_function(|| self.execute_search(&request, context))
         {
             self.output.push_error(request.id, error);
         }
@@ -128,7 +112,8 @@ impl<S: ReusableMessage + Operation> Job for SearchJob<S> {
 impl<S> Drop for SearchJob<S> {
     fn drop(&mut self) {
         for request in &mut self.requests {
-            (self.output).push_error(request.id, self.node.get_executor().shed_read());
+            self.output
+                .push_error(request.id, self.node.get_executor().shed_read());
         }
         if let Some(sender) = self.sender.take() {
             // The stream may have ended.

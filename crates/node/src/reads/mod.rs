@@ -5,50 +5,52 @@ mod execution;
 mod framed;
 mod rows;
 mod search;
+mod version;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use prost::Message;
 use smallvec::SmallVec;
 use tidegate_core::limits::{MAX_OWN_ROWS, MAX_RESPONSE_BYTES};
 use tidegate_core::preemption::yield_thread;
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
+use tidegate_core::{
+    ClusterTerm, ClusterVersion, Error, ErrorCode, Result, RowKey, SessionToken, Watermark,
+};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
 
 pub(crate) use self::execution::{Read, execute_read};
-pub(crate) use self::framed::{FramedSearch, execute_search, start_searches};
-pub(crate) use self::rows::copy_row;
-pub(crate) use self::search::{
-    Hits, MAX_INLINE_SEARCHES, SearchRead, copy_hits, find_hits, select_target, write_hits,
-};
-use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_cheap_time_slice};
+pub(crate) use self::framed::{FramedSearch, start_searches};
+pub(crate) use self::search::{Hits, answer_search, copy_hits, find_hits, select_target};
+pub(crate) use self::version::VersionTimestamp;
+use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_interactive_time_slice};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;
-use crate::{LogNode, ResponseCharge};
+use crate::{LogNode, RequestKind, ResponseCharge};
 
-/// A read that can be answered from a view.
+/// A read of rows or of the catalog, which one view of a log node answers.
 pub trait LocalRead: ReadOperation + Message {
     /// The parsed parts of the request, such as its filter.
     type Parsed: Send + Sync + 'static;
 
-    /// Checks everything that does not depend on stored state.
-    fn parse(&self) -> Result<Self::Parsed>;
+    /// Checks everything that does not depend on stored state. Filters get the meaning of `version`.
+    fn parse(&self, version: ClusterVersion) -> Result<Self::Parsed>;
+
+    /// Returns whether the request has a filter, or another field that depends on the cluster version.
+    fn has_filter(&self) -> bool {
+        false
+    }
 
     /// Returns the indexes that the read uses.
     fn get_target(&self, parsed: &Self::Parsed) -> ReadTarget<'_>;
 
     /// Returns whether the read would delay the other requests of an I/O thread.
-    fn is_expensive(&self, parsed: &Self::Parsed, view: &ReadView) -> bool;
+    fn is_bulk(&self, parsed: &Self::Parsed, view: &ReadView) -> bool;
 
-    /// Builds the response, without its receipt. `own_rows` are the rows that the token names.
-    fn execute(
-        &self,
-        parsed: &Self::Parsed,
-        view: &ReadView,
-        own_rows: &[RowKey],
-    ) -> Result<Self::Response>;
+    /// Builds the response, without its receipt.
+    fn execute(&self, parsed: &Self::Parsed, view: &ReadView) -> Result<Self::Response>;
 }
 
 /// A response is charged, and its read can be preempted, each time that it grows by this size.
@@ -72,7 +74,7 @@ impl ResponseSize {
         if self.byte_count / RESPONSE_STEP_BYTES > self.charges.len() {
             self.charges
                 .push(ResponseCharge::admit(RESPONSE_STEP_BYTES)?);
-            end_cheap_time_slice();
+            end_interactive_time_slice();
             yield_thread()?;
         }
         Ok(())
@@ -80,15 +82,19 @@ impl ResponseSize {
 }
 
 /// Parses a `filter`. Empty text stands for no filter.
-pub(crate) fn parse_filter(json: &str) -> Result<Option<Filter>> {
-    (!json.is_empty()).then(|| Filter::parse(json)).transpose()
+pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Option<Filter>> {
+    (!json.is_empty())
+        .then(|| Filter::parse_for_read(json, version))
+        .transpose()
 }
 
 /// Returns the keys of the rows that the token of `requirements` names.
 pub(crate) fn collect_own_rows(
     requirements: &ReadRequirements,
 ) -> SmallVec<[RowKey; MAX_OWN_ROWS]> {
-    (requirements.token.iter())
+    requirements
+        .token
+        .iter()
         .flat_map(SessionToken::iter_own_rows)
         .collect()
 }
@@ -103,18 +109,26 @@ pub(crate) struct ClientRead<R: LocalRead> {
 
 impl<R: LocalRead> ClientRead<R> {
     pub(crate) fn new(node: &Arc<LogNode>, mut request: R) -> Result<Self> {
-        Ok(Self {
+        let read = Self {
             node: Arc::clone(node),
-            requirements: ReadRequirements::parse(request.get_options_mut())?,
-            parsed: request.parse()?,
+            requirements: ReadRequirements::parse(request.get_options_mut())?
+                .with_filter(request.has_filter()),
+            parsed: request.parse(ClusterVersion::CURRENT)?,
             request,
-        })
+        };
+        let name = read.request.get_target(&read.parsed).get_collection_name();
+        node.reader
+            .request_counter
+            .record_request(name, RequestKind::Read);
+        Ok(read)
     }
 
-    /// Returns the cluster and the epoch for the receipt of an answer from `view`.
-    fn get_identity(&self, view: &ReadView) -> Result<ClusterIdentity> {
-        let identity = self.node.replica.log.get_cluster_identity();
-        identity.ok_or_else(|| build_no_cluster_error(view.get_watermark()))
+    /// Parses the request again if `view` precedes the current cluster version.
+    fn parse_during_upgrade(&self, view: &ReadView) -> Result<Option<R::Parsed>> {
+        let version = self.node.replica.get_read_version(view.get_watermark());
+        (version < ClusterVersion::CURRENT)
+            .then(|| self.request.parse(version))
+            .transpose()
     }
 }
 
@@ -127,48 +141,90 @@ impl<R: LocalRead> Read for ClientRead<R> {
 
     fn get_schedule(&self) -> ReadSchedule {
         let collection = self.request.get_target(&self.parsed).get_collection_name();
-        ReadSchedule {
-            is_bulk: false,
-            deadline: self.requirements.get_deadline().into_std(),
-            is_deadline_strict: self.requirements.is_deadline_strict,
-            collection_hash: RowKey::from_id(collection).0,
-            request_bytes: self.request.encoded_len(),
-        }
+        create_schedule(&self.requirements, collection, &self.request)
     }
 
-    fn try_open_view(&self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
-        let (replica, target) = (&self.node.replica, self.request.get_target(&self.parsed));
+    fn try_open_view(&mut self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
+        let target = self.request.get_target(&self.parsed);
+        self.node.try_admit_read(&self.requirements, target, views)
+    }
+
+    fn wait_for_view(&mut self) -> BoxFuture<'_, Result<GateOutcome<ReadView, R::Response>>> {
+        let target = self.request.get_target(&self.parsed);
+        self.node
+            .admit_read(&self.requirements, target, &self.request)
+    }
+
+    fn is_bulk(&self, view: &ReadView) -> bool {
+        self.request.is_bulk(&self.parsed, view)
+    }
+
+    fn build_response(&mut self, view: &ReadView) -> Result<Option<R::Response>> {
+        let reparsed = self.parse_during_upgrade(view)?;
+        let parsed = reparsed.as_ref().unwrap_or(&self.parsed);
+        let result = self.request.execute(parsed, view);
+        let (sent, term) = (self.requirements.token.clone(), self.node.get_term(view)?);
+        self.node
+            .reader
+            .attach_receipt::<R>(result, sent, term, view.get_watermark())
+            .map(Some)
+    }
+}
+
+impl LogNode {
+    /// Returns a view of `target` that satisfies `requirements`, or `None` if that needs a wait.
+    fn try_admit_read(
+        &self,
+        requirements: &ReadRequirements,
+        target: ReadTarget<'_>,
+        views: &mut ViewCache,
+    ) -> Result<Option<Arc<ReadView>>> {
         let open_view = |minimum| {
             let origin = ViewOrigin {
-                identity: replica.log.get_cluster_identity(),
+                identity: self.replica.log.get_cluster_identity(),
                 shard: None,
             };
             let is_accepted = |watermark: Watermark| watermark.covers(minimum);
-            let open = || replica.engine.open_view(target, minimum);
+            let open = || self.replica.engine.open_view(target, minimum);
             let view = views.get_or_open(origin, target, is_accepted, open);
             let view = view.map_err(|lag| lag.watermark)?;
             let watermark = view.get_watermark();
             Ok((view, watermark))
         };
-        let admitted = (self.node.reader.gate).try_admit(&self.requirements, open_view)?;
+        let admitted = self.reader.gate.try_admit(requirements, open_view)?;
         Ok(admitted.map(|(view, _)| view))
     }
 
-    fn wait_for_view(&self) -> impl Future<Output = Result<GateOutcome<ReadView, R::Response>>> {
-        let (reader, target) = (&self.node.reader, self.request.get_target(&self.parsed));
-        let forward = |timeout| reader.forwarder.forward(self.request.clone(), timeout);
-        reader.gate.admit(&self.requirements, target, forward)
+    /// Waits for such a view, or forwards `request` to another replica.
+    fn admit_read<'a, R: ReadOperation>(
+        &'a self,
+        requirements: &'a ReadRequirements,
+        target: ReadTarget<'a>,
+        request: &'a R,
+    ) -> BoxFuture<'a, Result<GateOutcome<ReadView, R::Response>>> {
+        let forward = |timeout| self.reader.forwarder.forward(request.clone(), timeout);
+        Box::pin(self.reader.gate.admit(requirements, target, forward))
     }
 
-    fn is_expensive(&self, view: &ReadView) -> bool {
-        self.request.is_expensive(&self.parsed, view)
+    /// Returns the term for the receipt of an answer from `view`.
+    fn get_term(&self, view: &ReadView) -> Result<ClusterTerm> {
+        let term = self.replica.log.get_read_term();
+        term.ok_or_else(|| build_no_cluster_error(view.get_watermark()))
     }
+}
 
-    fn build_response(&self, view: &ReadView) -> Result<R::Response> {
-        let own_rows = collect_own_rows(&self.requirements);
-        let result = self.request.execute(&self.parsed, view, &own_rows);
-        let (sent, identity) = (self.requirements.token.clone(), self.get_identity(view)?);
-        (self.node.reader).attach_receipt::<R>(result, sent, identity, view.get_watermark())
+/// Returns what the executor must know about a client's `request`.
+fn create_schedule(
+    requirements: &ReadRequirements,
+    collection: &str,
+    request: &impl Message,
+) -> ReadSchedule {
+    ReadSchedule {
+        is_batch_subquery: false,
+        deadline: requirements.get_deadline().into_std(),
+        is_deadline_strict: requirements.is_deadline_strict,
+        collection_hash: RowKey::from_id(collection).0,
+        request_bytes: request.encoded_len(),
     }
 }
 
@@ -178,8 +234,14 @@ pub(crate) fn admit_response<Response: Message>(response: Response) -> Result<Re
 }
 
 pub(crate) fn build_no_cluster_error(watermark: Watermark) -> Error {
-    let message = "this node does not belong to a cluster yet";
-    Error::new(ErrorCode::NotReady, message).with_watermark(watermark)
+    build_not_ready_error("this node does not belong to a cluster yet", watermark)
+}
+
+fn build_not_ready_error(message: &str, watermark: Watermark) -> Error {
+    const RETRY_AFTER_MS: u32 = 250;
+    Error::new(ErrorCode::NotReady, message)
+        .with_watermark(watermark)
+        .with_retry_after_ms(RETRY_AFTER_MS)
 }
 
 impl<S> Reader<S> {
@@ -188,10 +250,10 @@ impl<S> Reader<S> {
         &self,
         result: Result<R::Response>,
         sent: Option<SessionToken>,
-        identity: ClusterIdentity,
+        term: ClusterTerm,
         watermark: Watermark,
     ) -> Result<R::Response> {
-        let token = SessionToken::extend(sent, identity, watermark.0).encode();
+        let token = SessionToken::extend(sent, term, watermark.0).encode();
         match result {
             Ok(mut response) => {
                 *R::get_receipt_mut(&mut response) = ReadReceipt {

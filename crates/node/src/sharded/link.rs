@@ -9,11 +9,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tidegate_client::{Connection, ConnectionOptions};
-use tidegate_core::priority::is_bulk_thread;
 use tidegate_core::{Error, Result, Timestamp, Watermark};
 use tidegate_proto::{
     Operation, PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest,
 };
+use tidegate_scheduler::WorkClass;
 use tidegate_shard::coordinator::{Link, Location, Report, RouteBuilder, SubqueryTarget};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -112,7 +112,10 @@ impl RemoteLink {
     }
 
     pub(crate) fn is_blocked(&self) -> bool {
-        (self.settings.blocked_node_ids.load()).contains(&self.node_id)
+        self.settings
+            .blocked_node_ids
+            .load()
+            .contains(&self.node_id)
     }
 
     fn get_connection(&self) -> Result<&Connection> {
@@ -128,7 +131,9 @@ impl RemoteLink {
             return Err(Error::unavailable(message));
         }
         let connect = || {
-            let _context = is_bulk_thread().then(|| self.settings.runtime.enter());
+            let _context = WorkClass::Bulk
+                .is_current()
+                .then(|| self.settings.runtime.enter());
             Connection::new(&self.url, &self.settings.options)
         };
         let connection = cell.get_or_init(connect).as_ref();

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidegate_core::{ClusterIdentity, Error, Result, Timestamp, Watermark};
+use tidegate_core::{ClusterIdentity, ClusterTerm, Error, Result, Timestamp, Watermark};
 use tidegate_index::{ReadTarget, ReadView, ViewRefusal};
 use tidegate_log::{ReplicatedLog, format_node_id};
 use tidegate_proto::{IndexNodeStatus, PullChangesRequest, PullChangesResponse};
@@ -66,13 +66,15 @@ impl Sharding {
                 zone: node.zone.clone(),
                 replica: node.replica,
                 shards: map.list_served_shards(node),
+                reads_per_second: report.map_or(0, |report| report.reads_per_second),
+                busy_percent: report.map_or(0, |report| report.busy_percent),
                 build: report.map(|report| report.get_build().into()),
                 is_ready: report.is_some_and(|report| report.is_ready) && !node.is_leaving,
-                watermark: (copies
+                watermark: copies
                     .filter(|copy| copy.is_ready)
                     .map(|copy| copy.watermark)
-                    .min())
-                .unwrap_or(0),
+                    .min()
+                    .unwrap_or(0),
             }
         };
         (
@@ -81,14 +83,17 @@ impl Sharding {
         )
     }
 
-    /// Returns the highest read rate among the live index nodes, or 0 if there is none.
-    pub(crate) fn get_max_reads_per_second(&self) -> u32 {
+    /// Returns the lowest rate of ingest work among the live index nodes that have one, in cores.
+    pub(crate) fn find_min_ingest_cores(&self) -> Option<f64> {
         let overview = self.topology.get_overview();
-        (overview.state.map.nodes.iter())
+        overview
+            .state
+            .map
+            .nodes
+            .iter()
             .filter_map(|node| overview.find_live_node(&node.id))
-            .map(|node| node.report.reads_per_second)
-            .max()
-            .unwrap_or(0)
+            .filter_map(|node| node.report.ingest_cores.map(f64::from))
+            .reduce(f64::min)
     }
 
     /// Returns the collections with whose writes most copies of some shard cannot keep up. Shards
@@ -111,8 +116,9 @@ impl Sharding {
                     reports.find(|copy| (copy.layout, copy.shard) == (layout.id, shard))?;
                 Some((state == CopyState::Serving, report))
             });
-            let states =
-                (reports.clone()).map(|(is_serving, report)| (is_serving, report.is_behind));
+            let states = reports
+                .clone()
+                .map(|(is_serving, report)| (is_serving, report.is_behind));
             if are_most_copies_behind(&states.collect::<Vec<_>>()) {
                 let lagging = reports.filter(|(_, report)| report.is_behind);
                 names.extend(lagging.map(|(_, report)| report.lagging_collection.clone()));
@@ -148,15 +154,13 @@ fn are_most_copies_behind(copies: &[(bool, bool)]) -> bool {
 struct PublishedLog(ReplicatedLog);
 
 impl LogState for PublishedLog {
-    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
-        // Without an identity, the publisher answers no pull.
-        self.0
-            .get_cluster_identity()
-            .filter(|_| !self.0.has_diverged())
+    fn get_read_term(&self) -> Option<ClusterTerm> {
+        // Without a term, the publisher answers no pull.
+        self.0.get_read_term().filter(|_| !self.0.is_log_forked())
     }
 
-    fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
-        self.0.check_token(identity, timestamp)
+    fn check_token(&self, term: ClusterTerm, timestamp: Timestamp) -> Result<()> {
+        self.0.check_token(term, timestamp)
     }
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
@@ -225,7 +229,10 @@ impl SubquerySource for LogNode {
         timestamp: Timestamp,
     ) -> Result<Result<ReadView, ViewRefusal>> {
         let check_history = || {
-            let checked = self.replica.log.check_token(identity, timestamp);
+            let checked = self
+                .replica
+                .log
+                .check_token(identity.with_term(0), timestamp);
             checked.map_err(|error| build_refusal(error.message, Watermark::default()))
         };
         // Before its epoch is applied the rows may be from a lost history, and so they may after
@@ -233,6 +240,11 @@ impl SubquerySource for LogNode {
         check_history()?;
         let opened = self.replica.engine.open_view_at(target, timestamp);
         check_history().map(|()| opened)
+    }
+
+    fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
+        let applied = self.replica.log.get_read_term()?;
+        (applied.identity == identity).then_some(applied.term)
     }
 
     fn retain_history(&self, timestamp: Timestamp) {

@@ -3,10 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tidegate_core::limits::MAX_OWN_ROWS;
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, RowKey, Timestamp, Watermark};
-use tidegate_filter::Filter;
+use tidegate_core::{
+    ClusterIdentity, ClusterVersion, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
+    Watermark,
+};
+use tidegate_filter::{Filter, Projection, Scope};
+use tidegate_index::grouping::add_group_filter;
 use tidegate_index::{ReadTarget, ReadView, SearchQuery, ViewRefusal};
 use tidegate_proto::wire::ResponseWriter;
 use tidegate_proto::{PartialQuery, PartialResult, ScoreRowsRequest, ShardSearchRequest};
@@ -38,6 +43,9 @@ pub(crate) trait SubquerySource: Send + Sync {
         timestamp: Timestamp,
     ) -> Result<Result<ReadView, ViewRefusal>>;
 
+    /// Returns the term for the token of a view that is open, unless the rows have left the history `identity`.
+    fn find_term(&self, identity: ClusterIdentity) -> Option<u32>;
+
     /// Keeps `timestamp` for the subqueries that may follow.
     fn retain_history(&self, timestamp: Timestamp);
 
@@ -57,6 +65,8 @@ pub(crate) struct Subquery {
     shard: Option<ShardKey>,
     query: PartialQuery,
     filter: Option<Filter>,
+    scope: Option<Box<Scope>>,
+    projection: Option<Projection>,
 }
 
 impl Subquery {
@@ -68,15 +78,21 @@ impl Subquery {
             (Node::Log(node), _) => return Err(refuse_role(&node.reader.node_id, "an index node")),
             (Node::Index(node), _) => return Err(refuse_role(&node.reader.node_id, "a log node")),
         };
+        let version = ClusterVersion::from_number(query.cluster_version)
+            .map_err(|error| Error::unavailable(error.to_string()))?;
         source.retain_history(Timestamp(query.watermark));
-        if query.is_throttled {
-            node.get_executor().ordinary_subqueries.increment();
+        let mut filter = parse_filter(&query.filter, version)?;
+        if !query.group_filter.is_empty() {
+            filter = add_group_filter(filter.as_ref(), &query.group_filter)?;
         }
+        let names = query.attribute_names.as_ref();
         Ok(Self {
             node: node.clone(),
             source,
             shard,
-            filter: parse_filter(&query.filter)?,
+            scope: Scope::parse_field(&query.scope)?.map(Box::new),
+            filter,
+            projection: names.map(|list| Projection::new(list.names.clone())),
             query,
         })
     }
@@ -89,20 +105,22 @@ impl Subquery {
     }
 
     /// Scoring own rows is never bulk work, because a coordinator hedges it by the usual latency.
-    fn is_bulk(&self) -> bool {
+    fn is_batch_subquery(&self) -> bool {
         self.query.is_bulk && self.shard.is_some()
     }
 
     fn get_target(&self) -> ReadTarget<'_> {
         let query = &self.query;
         let needs_no_index = query.exact || self.shard.is_none();
-        select_target(&query.collection, needs_no_index, !query.filter.is_empty())
+        select_target(&query.collection, needs_no_index, self.filter.is_some())
     }
 
     /// The flag of an error tells whether waiting may help.
     fn open_view(&self) -> Result<ReadView, (Error, bool)> {
         let timestamp = Timestamp(self.query.watermark);
-        let opened = (self.source).open_view_at(self.get_target(), self.get_identity(), timestamp);
+        let opened = self
+            .source
+            .open_view_at(self.get_target(), self.get_identity(), timestamp);
         let opened = opened.map_err(|error| (error, false))?;
         opened.map_err(|refusal| {
             let error = match refusal {
@@ -124,6 +142,22 @@ impl Subquery {
         })
     }
 
+    async fn wait_for_watermark(&self) -> Result<GateOutcome<ReadView, PartialResult>> {
+        let permit = self.node.get_waiting_subqueries().try_acquire();
+        let deadline = Instant::now() + Duration::from_millis(self.query.wait_ms.into());
+        let mut watermarks = self.source.subscribe_watermarks();
+        let mut opened = self.open_view();
+        while permit.is_some()
+            && matches!(opened, Err((_, true)))
+            && let Ok(Ok(())) = timeout_at(deadline, watermarks.changed()).await
+        {
+            opened = self.open_view();
+        }
+        let view = opened.map_err(|(error, _)| error)?;
+        let watermark = view.get_watermark();
+        Ok(GateOutcome::Local(view, watermark))
+    }
+
     fn borrow_search(&self) -> Search<'_> {
         let query = &self.query;
         Search {
@@ -132,6 +166,7 @@ impl Subquery {
                 id: Some(query.id.as_str()).filter(|id| !id.is_empty()),
                 k: query.k as usize,
                 filter: self.filter.as_ref(),
+                scope: self.scope.as_deref(),
                 is_exact: query.exact,
                 score_threshold: query.score_threshold,
                 has_score_bound: query.has_score_bound,
@@ -141,11 +176,37 @@ impl Subquery {
             },
             filter: &query.filter,
             include_attributes: query.include_attributes,
+            projection: self.projection.as_ref(),
+            ..Search::default()
         }
     }
 
-    /// Returns the hits, and the other fields of the result.
+    /// Returns the hits, and the other fields of the result. An error has the term in its token.
     fn search<'a>(
+        &self,
+        view: &'a ReadView,
+        size: &mut ResponseSize,
+    ) -> Result<(Hits<'a>, PartialResult)> {
+        let (identity, watermark) = (self.get_identity(), view.get_watermark());
+        let Some(term) = self.source.find_term(identity) else {
+            return Err(build_refusal(
+                "it is in another epoch",
+                Watermark::default(),
+            ));
+        };
+        match self.search_view(view, size) {
+            Ok((hits, result)) => Ok((hits, PartialResult { term, ..result })),
+            Err(error) => {
+                let token = SessionToken::extend(None, identity.with_term(term), watermark.0);
+                Err(Error {
+                    token: Some(token.encode()),
+                    ..error
+                })
+            }
+        }
+    }
+
+    fn search_view<'a>(
         &self,
         view: &'a ReadView,
         size: &mut ResponseSize,
@@ -187,7 +248,7 @@ impl Read for Subquery {
             is_deadline_strict: self.query.is_deadline_strict,
             collection_hash: RowKey::from_id(&self.query.collection).0,
             request_bytes: self.query.filter.len(),
-            is_bulk: self.is_bulk(),
+            is_batch_subquery: self.is_batch_subquery(),
         }
     }
 
@@ -196,7 +257,7 @@ impl Read for Subquery {
         !self.query.is_throttled
     }
 
-    fn try_open_view(&self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
+    fn try_open_view(&mut self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
         let origin = ViewOrigin {
             identity: Some(self.get_identity()),
             shard: self.shard,
@@ -209,31 +270,19 @@ impl Read for Subquery {
         }
     }
 
-    async fn wait_for_view(&self) -> Result<GateOutcome<ReadView, PartialResult>> {
-        let permit = self.node.get_waiting_subqueries().try_acquire();
-        let deadline = Instant::now() + Duration::from_millis(self.query.wait_ms.into());
-        let mut watermarks = self.source.subscribe_watermarks();
-        let mut opened = self.open_view();
-        while permit.is_some()
-            && matches!(opened, Err((_, true)))
-            && let Ok(Ok(())) = timeout_at(deadline, watermarks.changed()).await
-        {
-            opened = self.open_view();
-        }
-        let view = opened.map_err(|(error, _)| error)?;
-        let watermark = view.get_watermark();
-        Ok(GateOutcome::Local(view, watermark))
+    fn wait_for_view(&mut self) -> BoxFuture<'_, Result<GateOutcome<ReadView, PartialResult>>> {
+        Box::pin(self.wait_for_watermark())
     }
 
-    fn is_expensive(&self, view: &ReadView) -> bool {
-        self.is_bulk() || view.is_expensive(&self.borrow_search().query)
+    fn is_bulk(&self, view: &ReadView) -> bool {
+        self.is_batch_subquery() || view.is_bulk(&self.borrow_search().query)
     }
 
-    fn build_response(&self, view: &ReadView) -> Result<PartialResult> {
+    fn build_response(&mut self, view: &ReadView) -> Result<Option<PartialResult>> {
         let size = &mut ResponseSize::default();
         let (hits, result) = self.search(view, size)?;
         let hits = copy_hits(&hits);
-        Ok(PartialResult { hits, ..result })
+        Ok(Some(PartialResult { hits, ..result }))
     }
 }
 
@@ -252,12 +301,13 @@ macro_rules! implement_framed_search {
             }
 
             fn write_response(
-                read: &Subquery,
+                read: &mut Subquery,
                 view: &ReadView,
                 writer: ResponseWriter<'_>,
-            ) -> Result<()> {
-                let found = read.search(view, &mut ResponseSize::default());
-                found.map(|(hits, result)| writer.write_partial_result(&hits, &result))
+            ) -> Result<Option<()>> {
+                let (hits, result) = read.search(view, &mut ResponseSize::default())?;
+                writer.write_partial_result(&hits, &result);
+                Ok(Some(()))
             }
         }
     };

@@ -1,6 +1,7 @@
-//! The free space of the data directory's file system, and the file that reserves some of it.
+//! The free bytes and inodes of the data directory's file system, and the files that reserve some.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::fs::{FallocateFlags, fallocate};
@@ -15,11 +16,21 @@ const MAX_RESERVE_BYTES: u64 = 32 << 20;
 const RESERVE_STEP_BYTES: u64 = 4 << 20;
 /// The space in which a checkpoint can compact any one row file.
 const MIN_CHECKPOINT_BYTES: u64 = 80 << 20;
+const MAX_REQUIRED_INODES: u64 = 1024;
+/// Holds empty directories, each of which takes an inode.
+const INODE_RESERVE_NAME: &str = "reserve-inodes";
+const MAX_RESERVE_INODES: u64 = 32;
+const QUOTA_PROBE_NAME: &str = "quota-probe";
+const QUOTA_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The room under a quota at which writes resume.
+const QUOTA_PROBE_BYTES: u64 = 4 * MAX_RESERVE_BYTES;
 
 #[derive(Clone, Copy)]
 pub(crate) struct DiskUsage {
     pub total_bytes: u64,
     pub available_bytes: u64,
+    pub total_inodes: u64,
+    pub available_inodes: u64,
     /// The rows that the next checkpoint must write.
     pub unsaved_bytes: u64,
 }
@@ -30,6 +41,8 @@ impl DiskUsage {
         Self {
             total_bytes: space.total_bytes,
             available_bytes: space.available_bytes,
+            total_inodes: space.total_inodes,
+            available_inodes: space.available_inodes,
             unsaved_bytes: 0,
         }
     }
@@ -42,19 +55,49 @@ impl DiskUsage {
     /// Returns whether the log and the reserve for the unsaved rows raise the alarm, or soon will.
     /// Only a checkpoint frees them, and under the alarm no write makes one due.
     pub fn is_checkpoint_due(self) -> bool {
-        let headroom_bytes = (self.available_bytes).saturating_sub(self.get_required_bytes());
+        let headroom_bytes = self
+            .available_bytes
+            .saturating_sub(self.get_required_bytes());
         (headroom_bytes.max(RESERVE_STEP_BYTES)..self.available_bytes).contains(&self.unsaved_bytes)
     }
 
     /// Returns the most that one checkpoint may write while space is low. The log and the indexes
     /// grow meanwhile, until only the required space is free.
     pub fn get_checkpoint_limit_bytes(self) -> u64 {
-        (self.available_bytes).min(MIN_CHECKPOINT_BYTES.max(self.get_required_bytes() / 2))
+        self.available_bytes
+            .min(MIN_CHECKPOINT_BYTES.max(self.get_required_bytes() / 2))
     }
 
     /// Returns the free space that writes which grow the data need.
     pub fn get_required_bytes(self) -> u64 {
         MAX_REQUIRED_BYTES.min(self.total_bytes / 4)
+    }
+
+    fn get_required_inodes(self) -> u64 {
+        MAX_REQUIRED_INODES.min(self.total_inodes / 4)
+    }
+
+    /// Describes what writes that grow the data lack, if anything.
+    pub fn describe_shortage(self) -> Option<String> {
+        let (free, required, unit) = if self.available_inodes < self.get_required_inodes() {
+            (self.available_inodes, self.get_required_inodes(), "inodes")
+        } else if self.available_bytes < self.get_required_bytes() {
+            (
+                self.available_bytes >> 20,
+                self.get_required_bytes() >> 20,
+                "MiB",
+            )
+        } else {
+            return None;
+        };
+        Some(format!(
+            "{free} {unit} are free, and {required} {unit} are required"
+        ))
+    }
+
+    pub fn is_exhausted(self) -> bool {
+        self.available_bytes < self.get_required_bytes() / 2
+            || self.available_inodes < self.get_required_inodes() / 2
     }
 
     pub fn get_reserve_bytes(self) -> u64 {
@@ -64,14 +107,40 @@ impl DiskUsage {
     /// Keeps a file whose removal, after another program has filled the disk, makes room for the log
     /// and for the next checkpoint. Deletes free space only through a checkpoint.
     pub fn update_reserve(self, directory: &Path) -> io::Result<()> {
+        let inode_result = self.update_inode_reserve(&directory.join(INODE_RESERVE_NAME));
+        self.update_byte_reserve(directory).and(inode_result)
+    }
+
+    fn update_inode_reserve(self, path: &Path) -> io::Result<()> {
+        let count = MAX_RESERVE_INODES.min(self.get_required_inodes() / 2);
+        if self.available_inodes < count && path.exists() {
+            fs::remove_dir_all(path)
+        } else if self.available_inodes > self.get_required_inodes() + count
+            && !path.join(count.to_string()).exists()
+            && path.parent().is_some_and(Path::exists)
+        {
+            (1..=count).try_for_each(|index| fs::create_dir_all(path.join(index.to_string())))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn update_byte_reserve(self, directory: &Path) -> io::Result<()> {
         let path = directory.join(RESERVE_FILE_NAME);
         let size_bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
         let target_bytes =
             self.get_reserve_bytes() + self.unsaved_bytes / RESERVE_STEP_BYTES * RESERVE_STEP_BYTES;
-        let remaining_bytes =
-            (self.available_bytes.saturating_add(size_bytes)).saturating_sub(target_bytes);
+        let remaining_bytes = self
+            .available_bytes
+            .saturating_add(size_bytes)
+            .saturating_sub(target_bytes);
         let can_grow = remaining_bytes > target_bytes.max(self.get_required_bytes() / 2)
             && (size_bytes > 0 || self.available_bytes > self.get_required_bytes());
+        let max_excess_bytes = if self.is_low() {
+            0
+        } else {
+            self.get_required_bytes()
+        };
         let open_file = || fs::File::options().create(true).append(true).open(&path);
         if size_bytes > 0 && self.available_bytes < target_bytes {
             fs::remove_file(&path)
@@ -82,12 +151,59 @@ impl DiskUsage {
                 0,
                 target_bytes,
             )?)
-        } else if size_bytes > target_bytes && self.is_low() {
+        } else if size_bytes > target_bytes + max_excess_bytes {
             open_file()?.set_len(target_bytes)
         } else {
             Ok(())
         }
     }
+}
+
+/// A quota of a user or a group. `statvfs` does not show it, so only a failed write does.
+#[derive(Default)]
+pub(super) struct Quota {
+    /// The time of the last failure, while the quota counts as exceeded.
+    failed_at: Option<Instant>,
+}
+
+impl Quota {
+    pub fn record_failure(&mut self) {
+        self.failed_at = Some(Instant::now());
+    }
+
+    pub fn is_exceeded(&self) -> bool {
+        self.failed_at.is_some()
+    }
+
+    /// Lowers `usage` to what the removal of the reserve frees, until an allocation succeeds.
+    pub fn limit_usage(&mut self, usage: &mut DiskUsage, directory: &Path) {
+        if self
+            .failed_at
+            .is_some_and(|time| time.elapsed() >= QUOTA_PROBE_INTERVAL)
+        {
+            let path = directory.join(QUOTA_PROBE_NAME);
+            let result = fs::File::create(&path).and_then(|file| {
+                fs::remove_file(&path)?;
+                Ok(fallocate(
+                    file,
+                    FallocateFlags::empty(),
+                    0,
+                    QUOTA_PROBE_BYTES,
+                )?)
+            });
+            self.failed_at = result
+                .is_err_and(|error| is_quota_error(&error))
+                .then(Instant::now);
+        }
+        if self.is_exceeded() {
+            usage.available_bytes = usage.available_bytes.min(usage.get_reserve_bytes() / 2);
+            usage.available_inodes = usage.available_inodes.min(MAX_RESERVE_INODES / 2);
+        }
+    }
+}
+
+pub(super) fn is_quota_error(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::QuotaExceeded
 }
 
 #[cfg(test)]
@@ -98,6 +214,8 @@ mod tests {
         DiskUsage {
             total_bytes: 1000 << 20,
             available_bytes: available_mib << 20,
+            total_inodes: 200,
+            available_inodes: 200,
             unsaved_bytes: 0,
         }
     }
@@ -121,6 +239,25 @@ mod tests {
                 metadata.map_or(0, |metadata| metadata.len() >> 20),
                 expected_mib
             );
+        }
+    }
+
+    #[test]
+    fn few_inodes_raise_the_alarm_and_then_release_their_reserve() {
+        let directory = tempfile::tempdir().unwrap();
+        for (available_inodes, has_alarm, expected_count) in [
+            (100, false, 25),
+            (49, true, 25),
+            (0, true, 0),
+            (60, false, 0),
+            (80, false, 25),
+        ] {
+            let mut usage = create_usage(900);
+            usage.available_inodes = available_inodes;
+            usage.update_reserve(directory.path()).unwrap();
+            let reserve = fs::read_dir(directory.path().join(INODE_RESERVE_NAME));
+            assert_eq!(reserve.map_or(0, Iterator::count), expected_count);
+            assert_eq!(usage.describe_shortage().is_some(), has_alarm);
         }
     }
 

@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit};
 pub(crate) struct MemoryUsage {
     pub limit_name: &'static str,
     pub limit_bytes: u64,
-    /// This process's part, which the kernel cannot reclaim.
+    /// This process's part, which the kernel cannot reclaim: its heap, swapped or not, and its page tables.
     pub used_bytes: u64,
     /// The same for everything else under the limit.
     pub other_bytes: u64,
@@ -22,6 +22,11 @@ impl MemoryUsage {
         self.limit_bytes.saturating_sub(self.other_bytes).max(1)
     }
 
+    /// Returns the memory that this process could still take, which the page cache has meanwhile.
+    pub fn get_free_bytes(&self) -> u64 {
+        self.get_usable_bytes().saturating_sub(self.used_bytes)
+    }
+
     pub fn get_used_ratio(&self) -> f64 {
         self.used_bytes as f64 / self.get_usable_bytes() as f64
     }
@@ -31,14 +36,18 @@ impl MemoryUsage {
 pub(crate) fn measure_memory(injected_limit_bytes: Option<u64>) -> MemoryUsage {
     let rlimits = [Resource::Data, Resource::As].map(|resource| getrlimit(resource).current);
     let usages = read_usages(Path::new("/"), rlimits);
-    let injected =
-        (usages.first().zip(injected_limit_bytes)).map(|(machine, limit_bytes)| MemoryUsage {
+    let injected = usages
+        .first()
+        .zip(injected_limit_bytes)
+        .map(|(machine, limit_bytes)| MemoryUsage {
             limit_name: "injected",
             limit_bytes,
             used_bytes: machine.used_bytes,
             other_bytes: 0,
         });
-    (usages.into_iter().chain(injected))
+    usages
+        .into_iter()
+        .chain(injected)
         .max_by(|first, second| first.get_used_ratio().total_cmp(&second.get_used_ratio()))
         .unwrap_or_default()
 }
@@ -48,7 +57,10 @@ fn read_usages(root: &Path, [data_limit, address_limit]: [Option<u64>; 2]) -> Ve
         .map(|name| read_text(root.join("proc").join(name)));
     let get_bytes = |text: &str, name| find_field(text, name).unwrap_or(0) << 10;
     let (used_bytes, total_bytes) = (
-        get_bytes(&status, "RssAnon:"),
+        ["RssAnon:", "VmPTE:", "VmSwap:"]
+            .map(|name| get_bytes(&status, name))
+            .iter()
+            .sum(),
         get_bytes(&machine, "MemTotal:"),
     );
     let create_usage = |limit_name, limit_bytes, all_bytes: u64| MemoryUsage {
@@ -66,14 +78,19 @@ fn read_usages(root: &Path, [data_limit, address_limit]: [Option<u64>; 2]) -> Ve
     }));
 
     for line in groups.lines() {
-        let (mount, path, limit_files, fields): (_, _, &[_], _) =
+        let (mount, path, limit_files, fields): (_, _, &[_], &[_]) =
             match Vec::from_iter(line.splitn(3, ':'))[..] {
-                [_, "", path] => ("", path, &["memory.max", "memory.high"], ["anon", "shmem"]),
+                [_, "", path] => (
+                    "",
+                    path,
+                    &["memory.max", "memory.high"],
+                    &["anon", "shmem", "pagetables", "sock"],
+                ),
                 [_, "memory", path] => (
                     "memory",
                     path,
                     &["memory.limit_in_bytes"],
-                    ["total_rss", "total_shmem"],
+                    &["total_rss", "total_shmem"],
                 ),
                 _ => continue,
             };
@@ -128,7 +145,10 @@ mod tests {
     fn list_limits(groups: &str, group_files: &[(&str, &str)]) -> Vec<(u64, u64)> {
         let root = tempfile::tempdir().unwrap();
         let process_files = [
-            ("self/status", "RssAnon:\t 100 kB\n"),
+            (
+                "self/status",
+                "RssAnon:\t 70 kB\nVmPTE:\t 10 kB\nVmSwap:\t 20 kB\n",
+            ),
             ("meminfo", "MemTotal: 10000 kB\nMemAvailable: 9000 kB\n"),
             ("self/cgroup", groups),
         ];

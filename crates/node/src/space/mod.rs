@@ -1,6 +1,11 @@
 //! Watches a log node's memory and disk: raises the space alarm, and frees what it can.
 //!
-//! See `journal/space-alarm.md`.
+//! While the running replicas without an alarm are no majority, the writes that grow the data are
+//! refused. A replica with an alarm hands over leadership, and takes no more rows once the resource
+//! is exhausted. Below twice the required disk space, a node gives up its retained log and compacts
+//! its rows fully.
+//!
+//! See `journal/decisions/serving/space-alarm.md`.
 
 mod disk;
 mod memory;
@@ -22,6 +27,7 @@ pub(crate) use tidegate_shard::{MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, has_
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub(crate) use self::disk::DiskUsage;
+use self::disk::{Quota, is_quota_error};
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
 pub(crate) use self::memory_alarm::MemoryAlarm;
 pub(crate) use self::shard_memory::LayoutMemory;
@@ -88,7 +94,9 @@ pub(crate) struct ShardMemoryReservation<'a> {
 
 impl Drop for ShardMemoryReservation<'_> {
     fn drop(&mut self) {
-        (self.space.reserved_bytes).fetch_sub(self.row_bytes, Ordering::Relaxed);
+        self.space
+            .reserved_bytes
+            .fetch_sub(self.row_bytes, Ordering::Relaxed);
     }
 }
 
@@ -124,10 +132,14 @@ impl LogNode {
         let Some(limit) = &*space.write_limit.load() else {
             return Ok(None);
         };
-        let free_bytes =
-            (limit.max_written_bytes).saturating_sub(self.replica.store.get_total_written_bytes());
+        let free_bytes = limit
+            .max_written_bytes
+            .saturating_sub(self.replica.store.get_total_written_bytes());
         let add_rows = |bytes| Some(bytes + row_bytes).filter(|&sum| sum <= free_bytes);
-        match (space.reserved_bytes).fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_rows) {
+        match space
+            .reserved_bytes
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_rows)
+        {
             Ok(_) => Ok(Some(ShardMemoryReservation { space, row_bytes })),
             Err(_) if !may_grow_data(command) => Ok(None),
             Err(reserved_bytes) => {
@@ -145,7 +157,9 @@ impl LogNode {
     /// Returns whether the index nodes would have memory for `row_bytes` once they have caught up.
     pub(crate) fn may_gain_shard_memory(&self, row_bytes: usize) -> bool {
         let limit = self.space.write_limit.load();
-        (limit.as_ref()).is_none_or(|limit| row_bytes as u64 <= limit.max_pending_bytes)
+        limit
+            .as_ref()
+            .is_none_or(|limit| row_bytes as u64 <= limit.max_pending_bytes)
     }
 
     /// Returns `OVERLOADED` if new versions of stored rows of `size_bytes` would exhaust the memory
@@ -159,7 +173,9 @@ impl LogNode {
             return Ok(());
         }
         let needed_bytes = UPDATE_MEMORY_FACTOR * size_bytes as u64;
-        let shortage = (self.replica.log)
+        let shortage = self
+            .replica
+            .log
             .find_memory_shortage(needed_bytes, deadline)
             .await?;
         let Some((replica, free_bytes)) = shortage else {
@@ -188,6 +204,7 @@ struct Monitor {
     deleted_at: Option<Instant>,
     log_purge: Option<JoinHandle<std::io::Result<()>>>,
     was_disk_low: bool,
+    quota: Quota,
 }
 
 /// Runs until the node is dropped.
@@ -204,7 +221,7 @@ pub(crate) async fn run_monitor(node: Weak<LogNode>, layout_memory: LayoutMemory
         });
         let Ok(next) = step.await else { return };
         monitor = next;
-        tokio::time::sleep(INTERVAL).await;
+        tidegate_log::host::sleep_until_next_period(INTERVAL).await;
     }
 }
 
@@ -219,31 +236,45 @@ impl Monitor {
         let faults = *node.space.faults.lock();
         let mut disk = DiskUsage::measure(&node.data_directory);
         disk.available_bytes = faults.available_disk_bytes.unwrap_or(disk.available_bytes);
+        if node.replica.log.take_quota_error() {
+            self.quota.record_failure();
+        }
+        self.quota.limit_usage(&mut disk, &node.data_directory);
         let store = &node.replica.store;
         store.set_scarce_disk_bytes(disk.is_low().then(|| disk.get_checkpoint_limit_bytes()));
         disk.unsaved_bytes = store.get_unsaved_bytes();
         if let Err(error) = disk.update_reserve(&node.data_directory) {
             tracing::debug!(%error, "cannot update the disk reserve");
+            if is_quota_error(&error) {
+                self.quota.record_failure();
+            }
         }
         let memory = measure_memory(faults.memory_limit_bytes);
-        let free_bytes = memory.get_usable_bytes().saturating_sub(memory.used_bytes);
-        (node.replica.log).set_free_memory_bytes((memory.limit_bytes > 0).then_some(free_bytes));
-        (node.replica.engine).set_memory_low(memory.get_used_ratio() >= MEMORY_LOW_RATIO);
+        let free_bytes = memory.get_free_bytes();
+        tidegate_store::disk::set_cache_bytes(free_bytes);
+        node.replica
+            .log
+            .set_free_memory_bytes((memory.limit_bytes > 0).then_some(free_bytes));
+        node.replica
+            .engine
+            .set_memory_low(memory.get_used_ratio() >= MEMORY_LOW_RATIO);
 
         if let Some(identity) = node.replica.log.get_cluster_identity() {
             self.layout_memory.bind_cluster(identity.cluster_id, store);
         }
         self.write_history.record_sample(store);
-        let alarm_node_id =
-            (self.layout_memory).record_reports(&node.sharding.topology, &self.write_history);
-        (node.space.write_limit).store(self.layout_memory.find_write_limit().map(Arc::new));
+        let alarm_node_id = self
+            .layout_memory
+            .record_reports(&node.sharding.topology, &self.write_history);
+        node.space
+            .write_limit
+            .store(self.layout_memory.find_write_limit().map(Arc::new));
 
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),
             available_disk_bytes: disk.available_bytes,
             alarm: self.find_alarm(node, memory, disk, alarm_node_id),
-            is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
-                || disk.available_bytes < disk.get_required_bytes() / 2,
+            is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO || disk.is_exhausted(),
         };
         self.save_layout_memory(node);
         let previous = std::mem::replace(&mut *node.space.status.lock(), status.clone());
@@ -252,7 +283,10 @@ impl Monitor {
             (Some(_), None) => tracing::info!("the space alarm has ended"),
             _ => {}
         }
-        if (self.released_at).is_none_or(|time| time.elapsed() >= RELEASE_INTERVAL) {
+        if self
+            .released_at
+            .is_none_or(|time| time.elapsed() >= RELEASE_INTERVAL)
+        {
             let previous_row_count = std::mem::replace(&mut self.row_count, count_rows(node));
             self.release_memory();
             self.release_disk_space(node, disk, self.row_count < previous_row_count);
@@ -276,13 +310,10 @@ impl Monitor {
                 "it needs {used_mib} of the {usable_mib} MiB that the {name} limit leaves it"
             );
             (Resource::Memory, usage)
-        } else if disk.available_bytes < disk.get_required_bytes() {
-            let (free_mib, required_mib) =
-                (disk.available_bytes >> 20, disk.get_required_bytes() >> 20);
-            (
-                Resource::Disk,
-                format!("{free_mib} MiB are free, and {required_mib} MiB are required"),
-            )
+        } else if self.quota.is_exceeded() {
+            (Resource::Disk, "a disk quota is exceeded".to_owned())
+        } else if let Some(shortage) = disk.describe_shortage() {
+            (Resource::Disk, shortage)
         } else {
             let node_id = alarm_node_id?;
             return Some((Resource::Memory, format!("node {node_id} is low on memory")));
@@ -295,7 +326,10 @@ impl Monitor {
 
     /// Saves in the background, so that a slow disk does not delay the next measurement.
     fn save_layout_memory(&mut self, node: &LogNode) {
-        if (self.save_started_at).is_some_and(|time| time.elapsed() < SAVE_INTERVAL) {
+        if self
+            .save_started_at
+            .is_some_and(|time| time.elapsed() < SAVE_INTERVAL)
+        {
             return;
         }
         // The lock is held while an earlier save runs.
@@ -321,7 +355,9 @@ impl Monitor {
             (self.peak_row_count, self.deleted_at) = (self.row_count, Some(Instant::now()));
         }
         if self.memory_alarm.is_ratio_exceeded()
-            || (self.deleted_at).is_some_and(|time| time.elapsed() < RELEASE_DURATION)
+            || self
+                .deleted_at
+                .is_some_and(|time| time.elapsed() < RELEASE_DURATION)
         {
             tidegate_kernels::release_free_memory();
         }

@@ -1,8 +1,13 @@
 //! Derives from the index nodes' reports how many more rows the shards can take.
 //!
 //! A report shows a write's memory only after the copy has received and indexed it, and the writes of
-//! that interval can exceed the margin of the alarm. See `journal/bug-oversized-restore-stops-searches.md`.
-//! An outage only makes that interval longer. See `journal/bug-index-outage-clears-memory-alarm.md`.
+//! that interval can exceed the margin of the alarm. See `journal/bugs/oversized-restore-stops-searches.md`.
+//! An outage only makes that interval longer. See `journal/bugs/index-outage-clears-memory-alarm.md`.
+//!
+//! A write counts five times its size, as do the rows that are not indexed yet, and it first
+//! waits if indexing would make room. A shard without a ready copy keeps the alarm and the free
+//! memory that it last reported. Writes use that up, and deletes return none of it until a copy is
+//! ready.
 
 use std::collections::VecDeque;
 use std::io;
@@ -81,7 +86,8 @@ impl WriteHistory {
         if self.0.len() == MAX_SAMPLE_COUNT {
             let mut indexes = 0..;
             self.0.retain(|_| {
-                (indexes.next())
+                indexes
+                    .next()
                     .is_some_and(|index| index % 2 == 0 || index >= MAX_SAMPLE_COUNT / 2)
             });
         }
@@ -90,7 +96,9 @@ impl WriteHistory {
 
     /// Similar vectors go to one shard, so `copy` may receive every written row.
     fn compute_max_written_bytes(&self, node: &IndexNodeReport, copy: &CopyReport) -> u64 {
-        let sample_count = (self.0).partition_point(|sample| sample.0 <= Timestamp(copy.watermark));
+        let sample_count = self
+            .0
+            .partition_point(|sample| sample.0 <= Timestamp(copy.watermark));
         let sample = self.0.get(sample_count.saturating_sub(1));
         compute_max_pending_bytes(node).saturating_add(sample.map_or(0, |sample| sample.1))
     }
@@ -102,7 +110,9 @@ fn compute_max_pending_bytes(node: &IndexNodeReport) -> u64 {
         return u64::MAX;
     }
     let used_ratio = node.memory_used_bytes as f64 / node.memory_limit_bytes as f64;
-    let usable_bytes = (node.memory_limit_bytes).saturating_sub(node.memory_other_bytes);
+    let usable_bytes = node
+        .memory_limit_bytes
+        .saturating_sub(node.memory_other_bytes);
     ((MEMORY_EXHAUSTED_RATIO - used_ratio).max(0.0) * usable_bytes as f64) as u64
         / UPDATE_MEMORY_FACTOR
 }
@@ -141,7 +151,11 @@ impl LayoutMemory {
         let (timestamp, written_bytes) = history.0.back().copied().unwrap_or_default();
         let mut rebased = self.clone();
         rebased.timestamp = self.timestamp.max(timestamp.0);
-        for limit in (rebased.shards.iter_mut()).flat_map(|shard| &mut shard.write_limit) {
+        for limit in rebased
+            .shards
+            .iter_mut()
+            .flat_map(|shard| &mut shard.write_limit)
+        {
             let free_bytes = limit.max_written_bytes.saturating_sub(written_bytes);
             limit.max_written_bytes = free_bytes.checked_ilog2().map_or(0, |power| 1 << power);
             limit.max_pending_bytes = 0;
@@ -158,7 +172,10 @@ impl LayoutMemory {
     fn set_layout(&mut self, layout: u64, shard_count: usize) {
         if (self.layout, self.shards.len()) != (layout, shard_count) {
             let inherited = ShardMemory {
-                alarm_node_id: (self.shards.iter()).find_map(|shard| shard.alarm_node_id.clone()),
+                alarm_node_id: self
+                    .shards
+                    .iter()
+                    .find_map(|shard| shard.alarm_node_id.clone()),
                 write_limit: self.find_write_limit(),
             };
             (self.layout, self.shards) = (layout, vec![inherited; shard_count]);
@@ -186,7 +203,9 @@ impl LayoutMemory {
                 let node = &*overview
                     .find_live_node(&state.map.nodes[node_index].id)?
                     .report;
-                let copy = (node.copies.iter())
+                let copy = node
+                    .copies
+                    .iter()
                     .find(|copy| (copy.layout, copy.shard) == (layout.id, shard))?;
                 Some((node, copy))
             });
@@ -209,9 +228,12 @@ impl ShardMemory {
         reports.retain(|(_, copy)| copy.is_ready == has_ready_copy);
 
         // An eviction frees the node's memory, but the shard needs it again.
-        let mut alarms =
-            (reports.iter()).filter(|(node, copy)| copy.is_evicted || has_memory_alarm(node));
-        let alarm_node_id = (alarms.nth(reports.len() / 2)).map(|(node, _)| node.node_id.clone());
+        let mut alarms = reports
+            .iter()
+            .filter(|(node, copy)| copy.is_evicted || has_memory_alarm(node));
+        let alarm_node_id = alarms
+            .nth(reports.len() / 2)
+            .map(|(node, _)| node.node_id.clone());
         if has_ready_copy {
             let mut limits = Vec::from_iter(reports.iter().map(|(node, copy)| WriteLimit {
                 max_written_bytes: history.compute_max_written_bytes(node, copy),
@@ -290,7 +312,9 @@ mod tests {
         memory.shards[0].alarm_node_id = Some("i1".to_owned());
         memory.set_layout(2, 3);
         let mut expected = create_memory(&[10; 3]).shards;
-        (expected.iter_mut()).for_each(|shard| shard.alarm_node_id = Some("i1".to_owned()));
+        expected
+            .iter_mut()
+            .for_each(|shard| shard.alarm_node_id = Some("i1".to_owned()));
         assert_eq!(memory.shards, expected);
     }
 

@@ -2,7 +2,7 @@ use futures::FutureExt;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, Metric};
 use tidegate_index::{ReadTarget, ViewRefusal};
-use tidegate_log::{LogConfig, Member};
+use tidegate_log::Member;
 
 use super::*;
 use crate::writes::MAX_THROTTLED_WRITES;
@@ -21,18 +21,24 @@ async fn start_node(directory: &tempfile::TempDir) -> Arc<LogNode> {
         seed_urls: Vec::new(),
         thread_count: 1,
         cluster_secret: None,
-        log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+        log_retention_bytes: None,
         deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
         forwarding: Default::default(),
         shard_api_key: None,
     };
-    LogNode::start(config).await.unwrap()
+    LogNode::start(config, Default::default()).await.unwrap()
 }
 
 #[tokio::test]
 async fn upserts_that_wait_for_shard_memory_leave_the_permits_that_deletes_need() {
     let directory = tempfile::tempdir().unwrap();
     let node = start_node(&directory).await;
+    let deadline = Instant::now() + Duration::from_secs(30);
+    node.replica
+        .log
+        .resolve_cluster_version(deadline)
+        .await
+        .unwrap();
     // The test does not yield from here on, so the monitor cannot reset the limit.
     node.space.write_limit.store(Some(Arc::new(WriteLimit {
         max_pending_bytes: u64::MAX,
@@ -49,7 +55,11 @@ async fn upserts_that_wait_for_shard_memory_leave_the_permits_that_deletes_need(
     };
     let mut upserts =
         Vec::from_iter((0..MAX_THROTTLED_WRITES).map(|_| Box::pin(node.commit(request.clone()))));
-    assert!((upserts.iter_mut()).all(|upsert| upsert.now_or_never().is_none()));
+    assert!(
+        upserts
+            .iter_mut()
+            .all(|upsert| upsert.now_or_never().is_none())
+    );
     let refusal = node.commit(request).now_or_never().unwrap().unwrap_err();
     assert_eq!(refusal.code, tidegate_core::ErrorCode::Overloaded);
     assert_eq!(node.throttled_writes.get_count(), 0);
@@ -73,10 +83,10 @@ async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
             tokio::time::sleep(INTERVAL).await;
         }
     };
-    commit_operation(Operation::CreateCollection(CollectionSettings {
-        dimension: 1,
-        metric: Metric::L2,
-    }))
+    commit_operation(Operation::CreateCollection(CollectionSettings::new(
+        1,
+        Metric::L2,
+    )))
     .await;
     engine.set_sharded(true);
     let timestamp = node.replica.store.get_applied_timestamp();

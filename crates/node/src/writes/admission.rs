@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tidegate_core::command::cost::MAX_COMMAND_COST;
 use tidegate_core::{Error, Result};
+use tidegate_scheduler::WorkClass;
 use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 use super::{MIN_PROPOSAL_TIMEOUT, RETRY_INTERVAL};
@@ -16,6 +17,8 @@ pub(super) const MAX_UNCOUNTED_COST: Duration = Duration::from_micros(125);
 /// The size of the staged writes of one node, which every replica holds in memory.
 const MAX_STAGED_BYTES: usize = 64 << 20;
 const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
+/// A lower rate in the report of an index node counts as this one.
+const MIN_INGEST_CORES: f64 = 0.01;
 
 /// One mutex for each collection, except that names with equal hashes share one.
 pub(super) struct CollectionLocks {
@@ -76,10 +79,14 @@ pub(crate) struct WriteAdmission {
     pub(super) staged_updates: CollectionLocks,
     /// Long scans of one collection run in turn, since each holds a list of its matches.
     pub(super) long_scans: CollectionLocks,
+    /// Lets one write of each collection poll for the end of a backlog.
+    pub(super) backlog_waiters: CollectionLocks,
     /// Lets one write of each collection wait for `paced_until`.
     paced_waiters: CollectionLocks,
     /// When the background work of the paced writes should be done.
     paced_until: Mutex<Option<tokio::time::Instant>>,
+    /// The lowest rate of ingest work among the index nodes.
+    index_node_cores: parking_lot::Mutex<Option<f64>>,
 }
 
 impl Default for WriteAdmission {
@@ -89,13 +96,25 @@ impl Default for WriteAdmission {
             staged_bytes: FairSemaphore::new(MAX_STAGED_BYTES),
             staged_updates: CollectionLocks::new(),
             long_scans: CollectionLocks::new(),
+            backlog_waiters: CollectionLocks::new(),
             paced_waiters: CollectionLocks::new(),
             paced_until: Mutex::default(),
+            index_node_cores: Default::default(),
         }
     }
 }
 
 impl WriteAdmission {
+    pub(crate) fn set_index_node_cores(&self, cores: Option<f64>) {
+        *self.index_node_cores.lock() = cores.map(|cores| cores.max(MIN_INGEST_CORES));
+    }
+
+    /// Returns the cores that ingest work may use here and on every index node, if that is limited.
+    pub(crate) fn find_ingest_cores(&self) -> Option<f64> {
+        let rates = [WorkClass::Ingest.get_rate(), *self.index_node_cores.lock()];
+        rates.into_iter().flatten().reduce(f64::min)
+    }
+
     /// Waits until the earlier writes have had their durations, and adds `duration`. Collections are
     /// served round-robin.
     pub(super) async fn pace_write(&self, collection: &str, duration: Duration) {
@@ -177,7 +196,8 @@ mod tests {
             (0..10).map(|_| admission.pace_write("bulk", duration)),
         ));
         assert!((&mut queue).now_or_never().is_none());
-        let other_name = ((0..).map(|index: u32| index.to_string()))
+        let other_name = (0..)
+            .map(|index: u32| index.to_string())
             .find(|name| admission.paced_waiters.lock(name).now_or_never().is_some())
             .unwrap();
         tokio::join!(queue, async {

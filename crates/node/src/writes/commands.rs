@@ -13,12 +13,13 @@ use tidegate_core::command::{
 use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST, MAX_OWN_ROWS};
 use tidegate_core::validation::{
     normalize_attributes, normalize_attributes_to_depth, quote, validate_collection_name,
-    validate_id, validate_range, validate_vector,
+    validate_id, validate_name, validate_range, validate_text_attributes, validate_vector,
 };
-use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp};
-use tidegate_filter::Filter;
+use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp, VectorType};
+use tidegate_filter::{Filter, Scope};
 use tidegate_proto::{
-    CreateCollectionRequest, DeleteCollectionRequest, RebuildIndexRequest, WriteRequest,
+    CreateCollectionRequest, DeleteAliasRequest, DeleteCollectionRequest, RebuildIndexRequest,
+    SetAliasRequest, UpdateCollectionRequest, WriteRequest,
 };
 
 use super::LogWrite;
@@ -44,18 +45,49 @@ impl LogWrite for CreateCollectionRequest {
         let settings = CollectionSettings {
             dimension,
             metric: self.metric.parse()?,
+            vector_type: VectorType::parse_field(&self.vector_type)?,
         };
-        encode(
-            request_id,
-            &self.collection,
-            Operation::CreateCollection(settings),
-        )
+        validate_text_attributes(&self.text_attributes)?;
+        let operation = match &self.text_attributes[..] {
+            [] => Operation::CreateCollection(settings),
+            names => Operation::CreateTextCollection(settings, names.to_vec()),
+        };
+        encode(request_id, &self.collection, operation)
+    }
+}
+
+impl LogWrite for UpdateCollectionRequest {
+    fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
+        let Some(text_attributes) = &self.text_attributes else {
+            return Err(Error::invalid_argument("text_attributes is missing"));
+        };
+        validate_text_attributes(&text_attributes.names)?;
+        let operation = Operation::SetTextAttributes(text_attributes.names.clone());
+        encode(request_id, &self.collection, operation)
     }
 }
 
 impl LogWrite for DeleteCollectionRequest {
     fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
         encode(request_id, &self.collection, Operation::DropCollection)
+    }
+}
+
+impl LogWrite for SetAliasRequest {
+    fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
+        validate_name("alias", &self.name)?;
+        encode(
+            request_id,
+            &self.collection,
+            Operation::SetAlias(&self.name),
+        )
+    }
+}
+
+impl LogWrite for DeleteAliasRequest {
+    fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
+        validate_name("alias", &self.name)?;
+        encode(request_id, &self.name, Operation::DeleteAlias)
     }
 }
 
@@ -71,10 +103,19 @@ impl LogWrite for RebuildIndexRequest {
 impl LogWrite for WriteRequest {
     fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>> {
         validate_ids(self)?;
-        let delete_filter = (!self.delete_filter.is_empty())
+        let scope = Scope::parse_field(self.get_scope())?;
+        let mut delete_filter = (!self.delete_filter.is_empty())
             .then(|| validate_delete_filter("delete_filter", &self.delete_filter))
             .transpose()?;
-        let delete_if = (self.delete_if.as_ref())
+        let scoped_filter;
+        if let (Some(scope), Some(json)) = (&scope, &mut delete_filter) {
+            scoped_filter = scope.restrict_filter(json)?;
+            // The scope's conditions count toward the limits of a filter.
+            *json = validate_delete_filter("delete_filter", &scoped_filter)?;
+        }
+        let delete_if = self
+            .delete_if
+            .as_ref()
             .map(|delete| validate_delete_filter("delete_if.filter", &delete.filter))
             .transpose()?;
         let mut attributes: SmallVec<[Cow<'_, str>; 1]> =
@@ -105,8 +146,17 @@ impl LogWrite for WriteRequest {
         if !self.is_conditional() {
             return encode(request_id, &self.collection, Operation::Write(write));
         }
+        if let Some(scope) = &scope {
+            for (index, attributes) in upsert_attributes.iter().enumerate() {
+                scope.check_upsert(format_args!("upserts[{index}].attributes"), attributes)?;
+            }
+            for (index, attributes) in update_attributes.iter().enumerate() {
+                scope.check_update(format_args!("updates[{index}].attributes"), attributes)?;
+            }
+        }
         let updates = self.updates.iter().zip(update_attributes);
         let conditions = self.conditions.iter().map(|condition| Condition {
+            collection: Some(&*condition.collection).filter(|name| !name.is_empty()),
             id: &condition.id,
             commit_timestamp: Timestamp(condition.commit_timestamp),
         });
@@ -128,6 +178,7 @@ impl LogWrite for WriteRequest {
                 .map(String::as_str)
                 .collect(),
             delete_if,
+            scope: scope.as_ref().map(Scope::as_str),
         };
         // The node sets the cost once it has looked at the rows.
         let cost = Duration::ZERO;
@@ -138,12 +189,14 @@ impl LogWrite for WriteRequest {
         )
     }
 
-    fn may_be_costly(&self) -> bool {
-        WriteRequest::may_be_costly(self)
+    fn may_be_bulk(&self) -> bool {
+        WriteRequest::may_be_bulk(self)
     }
 
     fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
-        (self.upserts.iter().rev())
+        self.upserts
+            .iter()
+            .rev()
             .take(MAX_OWN_ROWS)
             .map(|upsert| RowKey::from_id(&upsert.id))
             .collect()
@@ -154,10 +207,11 @@ fn get_conditional_deletes(request: &WriteRequest) -> &[String] {
     request.delete_if.as_ref().map_or(&[], |delete| &delete.ids)
 }
 
-/// Returns `json` if it is a filter with a condition. An empty one is usually an unset variable.
+/// Returns `json` if it is a filter that some row could fail. Any other is usually built from an
+/// unset variable or an empty list.
 fn validate_delete_filter<'a>(field: &str, json: &'a str) -> Result<&'a str> {
     let add_field = |error: Error| Error::invalid_argument(format!("{field}: {}", error.message));
-    if json.is_empty() || Filter::parse(json).map_err(add_field)?.is_empty() {
+    if json.is_empty() || Filter::parse(json).map_err(add_field)?.is_tautology() {
         return Err(Error::invalid_argument(format!(
             "{field} must have a condition, got {}, which matches every row",
             quote(json)
@@ -195,7 +249,9 @@ fn validate_ids(request: &WriteRequest) -> Result<()> {
         .iter()
         .enumerate()
         .map(|(index, update)| ("updates", index, ".id", &update.id));
-    let conditional_deletes = (conditional_deletes.iter().enumerate())
+    let conditional_deletes = conditional_deletes
+        .iter()
+        .enumerate()
         .map(|(index, id)| ("delete_if.ids", index, "", id));
     let ids = upserts.chain(deletes).chain(updates);
     for (list, index, suffix, id) in ids.chain(conditional_deletes) {
@@ -215,6 +271,12 @@ fn validate_ids(request: &WriteRequest) -> Result<()> {
     )?;
     let mut conditions = request.conditions.iter().enumerate();
     conditions.try_for_each(|(index, condition)| {
+        if !condition.collection.is_empty() {
+            validate_name(
+                format_args!("conditions[{index}].collection"),
+                &condition.collection,
+            )?;
+        }
         validate_id(format_args!("conditions[{index}].id"), &condition.id)
     })
 }

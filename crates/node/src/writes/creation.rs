@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::MAX_COLLECTIONS;
-use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_core::{Command, Error, ErrorCode, Result};
 use tidegate_proto::{CreateCollectionRequest, WriteResponse};
 use tokio::time::sleep;
 
@@ -16,16 +16,25 @@ impl LogNode {
         &self,
         mut request: CreateCollectionRequest,
     ) -> Result<WriteResponse> {
-        let write = PreparedWrite::new(&mut request, Instant::now())?;
+        let write = PreparedWrite::new(&mut request, &self.replica.log, Instant::now())?;
+        self.resolve_required_version(&write).await?;
+        // Below, FAILED_PRECONDITION stands for a refusal by the limit.
+        let required_version = Command::decode(&write.command)?
+            .operation
+            .get_required_version();
+        let version = self.replica.log.get_cluster_version();
+        version.check_feature(required_version, "a collection with these settings")?;
         let mut refusal = None;
         // Every backup must be restorable, also beside the collections that it replaces.
         if !is_staging_name(&request.collection)
             // The leader counts, so that a lagging node need not catch up below the limit.
-            && (self.replica.log.count_collections(write.deadline).await?)
-                .is_none_or(|count| count >= MAX_COLLECTIONS)
+            && self.replica.log.count_collections(write.deadline).await? >= MAX_COLLECTIONS
         {
             self.wait_for_acknowledged_writes(write.deadline).await?;
-            refusal = (self.replica.check_collection_count(&request.collection)).err();
+            refusal = self
+                .replica
+                .check_collection_count(&request.collection)
+                .err();
         }
         let response = if refusal.is_some() {
             // Another copy may have applied. Otherwise the query ensures that none does later.

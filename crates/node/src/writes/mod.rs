@@ -1,24 +1,30 @@
 //! The path of every write: validation, encoding, the log and the new token.
 
 mod admission;
+mod arrival;
 mod commands;
 mod creation;
 mod framed;
+mod rounding;
 mod staging;
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidegate_core::command::CommandOutcome;
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
-use tidegate_core::validation::{parse_request_id, parse_timeout, parse_token};
+use tidegate_core::validation::{parse_request_id, parse_timeout};
 use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
+use tidegate_log::host::read_boot_time;
+use tidegate_log::{Arrival, ReplicatedLog};
 use tidegate_proto::{WriteOperation, WriteResponse};
 
 pub(crate) use self::admission::WriteAdmission;
+pub(crate) use self::arrival::has_unanchored_arrival;
 use crate::LogNode;
 use crate::gate::GateSource;
 use crate::space::ShardMemoryReservation;
@@ -39,9 +45,6 @@ enum Backpressure {
     Log,
     /// That queue, and the backlog of the collection's indexes.
     Indexes,
-    /// The log's queue, for a part of a staged write. A part has no `request_id`, so the leader cannot
-    /// remove the rows of a duplicate. It gets `UNAVAILABLE` here instead once its write is purged.
-    StagedPart,
 }
 
 /// A write that can be encoded as a log command.
@@ -55,51 +58,68 @@ pub trait LogWrite: WriteOperation {
     }
 
     /// Returns whether the cost of applying the command has no small bound.
-    fn may_be_costly(&self) -> bool {
+    fn may_be_bulk(&self) -> bool {
         false
+    }
+
+    /// Returns whether the command waits while the indexes are behind.
+    fn may_affect_indexes(&self) -> bool {
+        true
     }
 }
 
 /// A validated and encoded write.
 struct PreparedWrite {
     command: Bytes,
+    /// Present if `command` has rounded vectors.
+    unrounded_command: Option<Bytes>,
     request_id: Option<[u8; 16]>,
+    /// Absent if the caller has set a `request_id`.
+    arrival: Option<Mutex<Arrival>>,
     sent_token: Option<SessionToken>,
     own_rows: SmallVec<[RowKey; 2]>,
     deadline: Instant,
-    may_be_costly: bool,
+    may_be_bulk: bool,
+    backpressure: Backpressure,
 }
 
 impl PreparedWrite {
     /// Checks everything about `request` that does not depend on stored state.
-    fn new(request: &mut impl LogWrite, now: Instant) -> Result<Self> {
+    fn new(request: &mut impl LogWrite, log: &ReplicatedLog, now: Instant) -> Result<Self> {
         let options = request.get_options_mut();
-        let sent_token = parse_token(&options.token)?;
+        let sent_token = options.parse_tokens()?;
         let request_id = (!options.request_id.is_empty())
             .then(|| parse_request_id(&options.request_id))
             .transpose()?
             .map(|id| id.into_bytes());
         let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
         Ok(Self {
+            arrival: arrival::find_arrival(log.get_arrival_clock(), options).map(Mutex::new),
             deadline: now + timeout,
             command: request.encode_command(request_id)?.into(),
+            unrounded_command: None,
             request_id,
             sent_token,
             own_rows: request.get_own_rows(),
-            may_be_costly: request.may_be_costly(),
+            may_be_bulk: request.may_be_bulk(),
+            backpressure: match request.may_affect_indexes() {
+                true => Backpressure::Indexes,
+                false => Backpressure::Log,
+            },
         })
     }
 }
 
 impl LogNode {
     pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
-        let write = PreparedWrite::new(&mut request, Instant::now())?;
+        let mut write = PreparedWrite::new(&mut request, &self.replica.log, Instant::now())?;
         drop(request);
         if write.command.len() > LARGE_COMMAND_BYTES {
             // The first poll may run on a thread of idle priority, which must take no lock of the log.
             tokio::task::yield_now().await;
         }
         self.resolve_required_version(&write).await?;
+        write.round_vectors(&self.replica.store.pin_latest());
         self.commit_prepared(write).await
     }
 
@@ -109,8 +129,12 @@ impl LogNode {
         let log = &self.replica.log;
         let version = log.get_cluster_version();
         if version < ClusterVersion::CURRENT
-            && !write.may_be_costly
-            && version < (Command::decode(&write.command)?.operation).get_required_version()
+            && !write.may_be_bulk
+            && version
+                < Command::decode(&write.command)?
+                    .operation
+                    .get_required_version()
+                    .max(ClusterVersion::OLDEST_ACTIVE)
         {
             log.resolve_cluster_version(write.deadline).await?;
         }
@@ -118,8 +142,14 @@ impl LogNode {
     }
 
     /// Commits a write. It returns after a quorum has flushed it to disk.
-    async fn commit_prepared(&self, write: PreparedWrite) -> Result<WriteResponse> {
-        let outcome = match self.admit_and_propose(&write).await {
+    async fn commit_prepared(&self, mut write: PreparedWrite) -> Result<WriteResponse> {
+        let outcome = loop {
+            let outcome = self.admit_and_propose(&write).await;
+            if !write.undo_refused_rounding(&outcome) {
+                break outcome;
+            }
+        };
+        let outcome = match outcome {
             // A lack of space can outlast the `request_id`, and a repeat needs none.
             Err(error) if error.code == ErrorCode::Overloaded && self.is_repeat(&write) => {
                 Box::pin(self.fetch_first_result(&write)).await
@@ -131,26 +161,20 @@ impl LogNode {
 
     async fn admit_and_propose(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
         self.check_space(&write.command)?;
-        if write.may_be_costly {
+        if write.may_be_bulk {
             // Boxed, so that the future of a single-row write stays small.
             return Box::pin(self.commit_rows(write)).await;
         }
         let _reservation = self.reserve_shard_memory(write, 0).await?;
-        self.propose_with_backpressure(&write.command, write, Backpressure::Indexes)
+        self.propose_with_backpressure(&write.command, write, write.backpressure)
             .await
     }
 
     /// Returns whether this node knows that the log has decided an earlier copy of `write`.
     fn is_repeat(&self, write: &PreparedWrite) -> bool {
-        (write.request_id).is_some_and(|id| self.replica.log.has_result(id))
-    }
-
-    /// Returns whether an earlier copy of `write` has completed, and may have been purged from the log.
-    async fn is_purged(&self, write: &PreparedWrite) -> Result<bool> {
-        match write.request_id {
-            Some(id) => self.replica.log.is_purged_request(id, write.deadline).await,
-            None => Ok(false),
-        }
+        write
+            .request_id
+            .is_some_and(|id| self.replica.log.has_result(id))
     }
 
     /// Returns the first result of `write` without logging its rows. If it has none,
@@ -178,6 +202,22 @@ impl LogNode {
         write: PreparedWrite,
         outcome: Result<CommandOutcome>,
     ) -> Result<WriteResponse> {
+        let (outcome, token) = self.attach_write_token(write, outcome)?;
+        Ok(WriteResponse {
+            commit_timestamp: outcome.timestamp.0,
+            token: token.encode(),
+            deleted_count: outcome.deleted_count.map(u64::from),
+            key: String::new(),
+        })
+    }
+
+    /// Adds the session's new token to the `outcome` of `write`.
+    #[inline]
+    fn attach_write_token(
+        &self,
+        write: PreparedWrite,
+        outcome: Result<CommandOutcome>,
+    ) -> Result<(CommandOutcome, SessionToken)> {
         let outcome = match outcome {
             Ok(outcome) => outcome,
             Err(error) => return Err(self.attach_refusal_token(error, write.sent_token)),
@@ -192,11 +232,7 @@ impl LogNode {
                 ))
             })?;
         token.record_write(commit_timestamp, write.own_rows.iter().copied());
-        Ok(WriteResponse {
-            commit_timestamp: commit_timestamp.0,
-            token: token.encode(),
-            deleted_count: outcome.deleted_count.map(u64::from),
-        })
+        Ok((outcome, token))
     }
 
     /// Gives a refusal that the log decided a token that covers its watermark.
@@ -221,14 +257,18 @@ impl LogNode {
         timestamp: Timestamp,
     ) -> Result<SessionToken> {
         let log = &self.replica.log;
-        let identity = (log.get_write_identity())
+        let term = log
+            .get_write_term()
             .ok_or_else(|| Error::unavailable("this node belongs to no cluster"))?;
-        if let Some(sent) = sent.as_ref().filter(|sent| sent.get_identity() != identity) {
+        if let Some(sent) = sent
+            .as_ref()
+            .filter(|sent| sent.get_identity() != term.identity)
+        {
             // Only a node that has applied the start of the epoch knows what it recovered.
-            log.check_token(identity, Timestamp::ZERO)?;
+            log.check_token(term, Timestamp::ZERO)?;
             self.replica.check_token(sent)?;
         }
-        Ok(SessionToken::extend(sent, identity, timestamp))
+        Ok(SessionToken::extend(sent, term, timestamp))
     }
 
     /// Returns `OVERLOADED` if most replicas' indexes are behind, unless this replica's own show that
@@ -241,7 +281,8 @@ impl LogNode {
             return Ok(());
         };
         let lagging = self.lagging_collections.load();
-        if lagging.is_empty() || lagging.contains(get_collection()?) {
+        let snapshot = self.replica.store.pin_latest();
+        if lagging.is_empty() || lagging.contains(snapshot.resolve_alias(get_collection()?)) {
             return Err(error);
         }
         Ok(())
@@ -274,6 +315,27 @@ impl LogNode {
         }
     }
 
+    /// Submits `command`, which is `write` or one of its steps.
+    async fn submit_command(
+        &self,
+        command: &Bytes,
+        write: &PreparedWrite,
+    ) -> Result<CommandOutcome> {
+        let (log, arrival) = (&self.replica.log, write.arrival.as_ref());
+        // An accepted part ends the delays before it, so a long preparation is not part of them.
+        let is_part =
+            arrival.is_some() && write.may_be_bulk && Command::decode(command)?.is_staged_part();
+        let renewal = is_part.then(|| log.get_arrival_clock().create_arrival(read_boot_time()));
+        let current = arrival.map(|arrival| *arrival.lock());
+        let outcome = log
+            .submit_write(command.clone(), current, write.deadline)
+            .await?;
+        if let Some((arrival, renewal)) = arrival.zip(renewal) {
+            *arrival.lock() = renewal;
+        }
+        Ok(outcome)
+    }
+
     async fn propose_with_backpressure(
         &self,
         command: &Bytes,
@@ -285,13 +347,7 @@ impl LogNode {
             if backpressure == Backpressure::Indexes {
                 self.check_index_backlog(|| Ok(Command::decode(command)?.collection))?;
             }
-            // Boxed, so that the future of a single-row write stays small.
-            if backpressure == Backpressure::StagedPart && Box::pin(self.is_purged(write)).await? {
-                return Err(Error::unavailable(
-                    "an earlier copy of the write was purged",
-                ));
-            }
-            self.replica.log.submit(command.clone(), deadline).await
+            self.submit_command(command, write).await
         };
         let mut permit = None;
         loop {

@@ -1,15 +1,15 @@
 //! Commits a write of several rows or with conditions: as one command if its cost allows, and
-//! otherwise as a [staged write](tidegate_core::command::staged). See `journal/staged-writes.md`.
+//! otherwise as a [staged write](tidegate_core::command::staged). See `journal/decisions/serving/staged-writes.md`.
 
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidegate_core::command::cost::MAX_COMMAND_COST;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
-use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
+use tidegate_core::command::{CommandOutcome, Condition, Operation, RowChanges, StagingProgress};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
-use tidegate_filter::{Filter, check_delete_filters};
+use tidegate_filter::Filter;
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
 use super::{
@@ -29,13 +29,8 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the size up to which `changes` may apply, if the rows that it updates were measured at
 /// `row_bytes`. The margin keeps ordinary concurrent writes from causing a second attempt.
-fn compute_row_limit(
-    version: ClusterVersion,
-    changes: &RowChanges<'_>,
-    row_bytes: usize,
-) -> Option<usize> {
-    (version >= ClusterVersion::V3 && !changes.base.updates.is_empty())
-        .then_some(row_bytes + row_bytes / 8 + MAX_ATTRIBUTES_BYTES)
+fn compute_row_limit(changes: &RowChanges<'_>, row_bytes: usize) -> Option<usize> {
+    (!changes.base.updates.is_empty()).then_some(row_bytes + row_bytes / 8 + MAX_ATTRIBUTES_BYTES)
 }
 
 fn list_updated_ids<'a>(changes: &RowChanges<'a>) -> Vec<&'a str> {
@@ -54,29 +49,10 @@ impl LogNode {
         self.pace_bulk_write(&command, write).await?;
         let mut updated_bytes = 0;
         command.operation = match command.operation {
-            Operation::ChangeRows { changes, .. } if version == ClusterVersion::V1 => {
-                let has_delete_if = changes.delete_if.is_some();
-                if let Err(refusal) =
-                    check_delete_filters(version, changes.base.delete_filter, has_delete_if)
-                {
-                    if has_delete_if || command.request_id.is_none() {
-                        return Err(refusal);
-                    }
-                    // A node of release 0.1.0 may have accepted an earlier copy.
-                    return match self.fetch_first_result(write).await {
-                        Err(error) if error.code == ErrorCode::FailedPrecondition => Err(refusal),
-                        result => result,
-                    };
-                }
-                command.operation = Operation::ConditionalWrite(changes.base);
-                let command = command.encode().into();
-                let _reservation = self.reserve_shard_memory(write, 0).await?;
-                return self
-                    .propose_with_backpressure(&command, write, Backpressure::Indexes)
-                    .await;
-            }
             Operation::ChangeRows { changes, .. } => {
                 if version < ClusterVersion::CURRENT {
+                    let required = Condition::get_required_version(&changes.base.conditions);
+                    version.check_feature(required, "a condition with a collection")?;
                     // A replica of an earlier release exits on a filter that it cannot parse.
                     for json in changes
                         .base
@@ -91,21 +67,19 @@ impl LogNode {
                 let Some(cost) = snapshot.estimate_write_cost(command.collection, &changes) else {
                     drop(snapshot);
                     return self
-                        .commit_staged(write, version, command.collection, &changes)
+                        .commit_staged(write, command.collection, &changes)
                         .await;
                 };
                 updated_bytes =
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
-                let max_row_bytes = compute_row_limit(version, &changes, updated_bytes);
+                let max_row_bytes = compute_row_limit(&changes, updated_bytes);
                 Operation::from_changes(changes, cost, max_row_bytes)
             }
-            Operation::Write(rows)
-                if version > ClusterVersion::V1 && rows.estimate_cost() > MAX_COMMAND_COST =>
-            {
+            Operation::Write(rows) if rows.estimate_cost() > MAX_COMMAND_COST => {
                 let mut changes = RowChanges::default();
                 changes.base.write = rows;
                 return self
-                    .commit_staged(write, version, command.collection, &changes)
+                    .commit_staged(write, command.collection, &changes)
                     .await;
             }
             operation => operation,
@@ -121,17 +95,16 @@ impl LogNode {
         drop(reservation);
         match &command.operation {
             Operation::BoundedChangeRows { changes, .. }
-                if outcome.progress == Progress::RowsTooLarge =>
+                if outcome.progress == StagingProgress::RowsTooLarge =>
             {
-                self.commit_staged(write, version, command.collection, changes)
-                    .await
+                self.commit_staged(write, command.collection, changes).await
             }
             _ => Ok(outcome),
         }
     }
 
-    /// Storing and indexing rows outrank reads. While the node has many reads, the bulk writes of a
-    /// collection therefore get a quarter of its cores. See `journal/read-isolation.md`.
+    /// Committed rows are stored and indexed ahead of reads. So a bulk write waits until half the rate
+    /// of ingest work covers the estimated cost of the earlier ones.
     async fn pace_bulk_write(&self, command: &Command<'_>, write: &PreparedWrite) -> Result<()> {
         const UPSERT_CPU_TIME: Duration = Duration::from_micros(6);
         const BYTE_CPU_TIME: Duration = Duration::from_nanos(4);
@@ -140,13 +113,15 @@ impl LogNode {
             Operation::Write(rows) => rows.upserts.len(),
             _ => 0,
         };
-        let executor = &self.reader.executor;
-        if write.command.len() <= LARGE_COMMAND_BYTES || !executor.is_busy() {
+        if write.command.len() <= LARGE_COMMAND_BYTES {
             return Ok(());
         }
+        let Some(cores) = self.write_admission.find_ingest_cores() else {
+            return Ok(());
+        };
         let cpu_time =
             UPSERT_CPU_TIME * upsert_count as u32 + BYTE_CPU_TIME * write.command.len() as u32;
-        let duration = 4 * cpu_time / executor.thread_count.max(4) as u32;
+        let duration = cpu_time.div_f64(cores / 2.0);
         let turn = self
             .write_admission
             .pace_write(command.collection, duration);
@@ -157,12 +132,11 @@ impl LogNode {
     async fn commit_staged(
         &self,
         write: &PreparedWrite,
-        version: ClusterVersion,
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<CommandOutcome> {
-        // This spares a duplicate the waits below. Each part repeats the lookup after them.
-        if self.is_purged(write).await? {
+        // This spares a duplicate the waits below. The leader repeats the lookup for each part.
+        if self.is_repeat(write) {
             return self.fetch_first_result(write).await;
         }
         let updated_ids = list_updated_ids(changes);
@@ -173,7 +147,9 @@ impl LogNode {
                 let lock = self.write_admission.staged_updates.lock(collection);
                 update_guard = Some(wait_for_admission(write.deadline, lock).await?);
             }
-            let updated_bytes = (self.replica.log)
+            let updated_bytes = self
+                .replica
+                .log
                 .measure_rows(collection, &updated_ids, write.deadline)
                 .await?;
             let reservation = match self.try_reserve_shard_memory(&write.command, updated_bytes) {
@@ -185,14 +161,8 @@ impl LogNode {
                 }
                 Err(_) => self.reserve_shard_memory(write, updated_bytes).await?,
             };
-            let attempt = self.try_commit_staged(
-                write,
-                version,
-                collection,
-                changes,
-                updated_bytes,
-                reservation,
-            );
+            let attempt =
+                self.try_commit_staged(write, collection, changes, updated_bytes, reservation);
             if let Some(outcome) = attempt.await? {
                 return Ok(outcome);
             }
@@ -210,7 +180,6 @@ impl LogNode {
     async fn try_commit_staged(
         &self,
         write: &PreparedWrite,
-        version: ClusterVersion,
         collection: &str,
         changes: &RowChanges<'_>,
         updated_bytes: usize,
@@ -229,11 +198,11 @@ impl LogNode {
             write,
             collection,
             write_id: rand::random(),
-            max_row_bytes: compute_row_limit(version, changes, updated_bytes),
+            max_row_bytes: compute_row_limit(changes, updated_bytes),
             is_committed: false,
         };
         let preparation = staged.prepare_commit(changes).await;
-        if preparation.is_err() && self.is_purged(write).await.unwrap_or(false) {
+        if preparation.is_err() && self.is_repeat(write) {
             return self.fetch_first_result(write).await.map(Some);
         }
         let part_count = preparation.map_err(|error| match error.code {
@@ -250,26 +219,29 @@ impl LogNode {
         drop(reservation);
         let _reservation = self.reserve_shard_memory(write, updated_bytes).await?;
         let id_count = changes.count_ids() as u32;
-        let commit = Command {
-            request_id: write.request_id,
-            ..staged.create_command(StagedAction::Commit {
-                part_count,
-                id_count,
-            })
-        };
+        let commit = staged.create_command(StagedAction::Commit {
+            part_count,
+            id_count,
+        });
         let result = self
             .propose_by_cost(&commit, write, Backpressure::Log)
             .await;
         staged.is_committed = result.is_ok();
-        Ok(Some(result?).filter(|outcome| outcome.progress != Progress::RowsTooLarge))
+        Ok(Some(result?).filter(|outcome| outcome.progress != StagingProgress::RowsTooLarge))
     }
 
     /// Waits while the indexes or the checkpoints are behind, which would otherwise slow all writes.
+    /// The writes of one collection leave in the order of their arrival.
     async fn wait_for_background_work(&self, collection: &str, deadline: Instant) -> Result<()> {
         let check_backlogs = || {
             self.replica.store.check_checkpoint_backlog()?;
             self.check_index_backlog(|| Ok(collection))
         };
+        let Err(error) = check_backlogs() else {
+            return Ok(());
+        };
+        let lock = self.write_admission.backlog_waiters.lock(collection);
+        let _guard = (wait_for_admission(deadline, lock).await).map_err(|_| error)?;
         while let Err(error) = check_backlogs() {
             if Instant::now() + MIN_PROPOSAL_TIMEOUT > deadline {
                 return Err(error);
@@ -316,7 +288,10 @@ impl<'a> StagedWrite<'a> {
             action,
         };
         Command {
-            request_id: None,
+            request_id: self
+                .write
+                .request_id
+                .filter(|_| action != StagedAction::Abort),
             collection: self.collection,
             operation: match self.max_row_bytes {
                 Some(max_row_bytes) => Operation::BoundedStaged {
@@ -328,15 +303,11 @@ impl<'a> StagedWrite<'a> {
         }
     }
 
-    async fn propose_action(&self, action: StagedAction<'_>) -> Result<Progress> {
-        let backpressure = match action {
-            StagedAction::AddPart { .. } => Backpressure::StagedPart,
-            _ => Backpressure::Log,
-        };
+    async fn propose_action(&self, action: StagedAction<'_>) -> Result<StagingProgress> {
         let command = self.create_command(action);
         let outcome = self
             .node
-            .propose_by_cost(&command, self.write, backpressure);
+            .propose_by_cost(&command, self.write, Backpressure::Log);
         Ok(outcome.await?.progress)
     }
 
@@ -370,10 +341,10 @@ impl<'a> StagedWrite<'a> {
                 .propose_action(StagedAction::Prepare { budget })
                 .await?
             {
-                Progress::Complete => return Ok(Some(parts.len() as u32)),
-                Progress::RowsTooLarge => return Ok(None),
-                Progress::Incomplete => budget = MAX_COMMAND_COST.min(8 * budget),
-                Progress::Blocked => tokio::time::sleep(BLOCKED_STEP_INTERVAL).await,
+                StagingProgress::Complete => return Ok(Some(parts.len() as u32)),
+                StagingProgress::RowsTooLarge => return Ok(None),
+                StagingProgress::Incomplete => budget = MAX_COMMAND_COST.min(8 * budget),
+                StagingProgress::Blocked => tokio::time::sleep(BLOCKED_STEP_INTERVAL).await,
             }
         }
     }

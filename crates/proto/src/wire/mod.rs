@@ -3,6 +3,8 @@
 //! The generated messages own their fields, which costs a search about 30 allocations. The tests
 //! check that this module and the generated code agree byte for byte.
 
+use std::borrow::Cow;
+
 use prost::bytes::Bytes;
 use prost::encoding::{
     DecodeContext, WireType, decode_key, decode_varint, encode_varint, encoded_len_varint,
@@ -203,13 +205,13 @@ impl ReusableMessage for WriteRequest {
 }
 
 /// A `Hit` that borrows its text.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "the fields are those of `Hit`")]
 pub struct HitRef<'a> {
     pub id: &'a str,
     pub score: f32,
     pub commit_timestamp: u64,
-    pub attributes: &'a str,
+    pub attributes: Cow<'a, str>,
 }
 
 impl From<&HitRef<'_>> for crate::Hit {
@@ -218,7 +220,7 @@ impl From<&HitRef<'_>> for crate::Hit {
             id: hit.id.to_owned(),
             score: hit.score,
             commit_timestamp: hit.commit_timestamp,
-            attributes: hit.attributes.to_owned(),
+            attributes: hit.attributes.to_string(),
         }
     }
 }
@@ -254,6 +256,17 @@ impl ResponseWriter<'_> {
         });
     }
 
+    /// Writes a `WriteResponse`.
+    pub fn write_commit(self, commit_timestamp: u64, token: &str, deleted_count: Option<u64>) {
+        self.write_message(3, |buffer| {
+            uint64::encode(1, &commit_timestamp, buffer);
+            encode_text(2, token, buffer);
+            if let Some(count) = &deleted_count {
+                uint64::encode(3, count, buffer);
+            }
+        });
+    }
+
     /// Writes a `PartialResult` that has `hits` and the other fields of `result`.
     pub fn write_partial_result(self, hits: &[HitRef<'_>], result: &PartialResult) {
         self.write_message(14, |buffer| {
@@ -285,7 +298,7 @@ fn encode_hits(hits: &[HitRef<'_>], buffer: &mut Vec<u8>) {
             fields[5] = create_key(3, WireType::SixtyFourBit);
             fields[6..].copy_from_slice(&hit.commit_timestamp.to_le_bytes());
             buffer.extend_from_slice(&fields);
-            encode_text(4, hit.attributes, buffer);
+            encode_text(4, &hit.attributes, buffer);
         });
     }
 }

@@ -8,12 +8,21 @@ use crate::{
 
 fn create_search() -> SearchRequest {
     SearchRequest {
+        text: Some(crate::TextQuery {
+            query: "refund".to_owned(),
+            weight: Some(0.5),
+        }),
         collection: "items".into(),
         vector: vec![1.0, -2.5, 3.0],
         k: 300,
         filter: "{}".into(),
         exact: true,
         include_attributes: Some(false),
+        group_by: "ticket".into(),
+        group_size: Some(2),
+        attribute_names: Some(crate::AttributeNames {
+            names: vec!["title".into()],
+        }),
         id: "row".into(),
         score_threshold: Some(0.5),
         options: Some(ReadOptions {
@@ -65,9 +74,12 @@ fn decoding_in_place_agrees_with_the_generated_code() {
         upserts: vec![upsert; 2],
         deletes: vec!["other".into()],
         options: Some(WriteOptions {
+            tokens: vec!["other".into()],
             token: "token".into(),
             request_id: "request".into(),
+            arrival: Some(Default::default()),
             timeout_ms: Some(1),
+            scope: "{}".into(),
         }),
         ..Default::default()
     };
@@ -118,12 +130,12 @@ fn a_frame_splits_into_its_requests() {
 fn borrowed_responses_encode_like_the_generated_messages() {
     for length in (0..140).chain(8150..8200).chain([20_000, 3 << 20]) {
         let attributes = "x".repeat(length);
-        let hits = [HitRef {
+        let hits = [(); 2].map(|()| HitRef {
             id: "row",
             score: 0.5,
             commit_timestamp: 9,
-            attributes: &attributes,
-        }; 2];
+            attributes: attributes.as_str().into(),
+        });
         let mut partial = PartialResult {
             collection_id: 4,
             ..Default::default()
@@ -133,6 +145,7 @@ fn borrowed_responses_encode_like_the_generated_messages() {
         assert_eq!(measure_first_response(frame), frame.len());
         ResponseWriter { id, frame }.write_partial_result(&hits, &partial);
         ResponseWriter { id, frame }.write_body(response::Body::Count(Default::default()));
+        ResponseWriter { id, frame }.write_commit(12, &attributes, Some(0));
 
         partial.hits = hits.iter().map(Into::into).collect();
         let search = SearchResponse {
@@ -147,8 +160,15 @@ fn borrowed_responses_encode_like_the_generated_messages() {
             response::Body::Search(search),
             response::Body::PartialResult(partial),
             response::Body::Count(Default::default()),
+            response::Body::Write(crate::WriteResponse {
+                commit_timestamp: 12,
+                token: attributes.clone(),
+                deleted_count: Some(0),
+                key: String::new(),
+            }),
         ];
         let expected = ResponseFrame {
+            received_bytes: None,
             responses: bodies.map(Some).map(|body| Response { id, body }).into(),
             state: None,
         };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,7 +19,7 @@ use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
 use super::pending::{Completion, PendingRequests};
 use crate::endpoint::OperationKind;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
-use crate::security::Role;
+use crate::security::Caller;
 use crate::service::Service;
 
 /// The searches of a batch run on one thread, and their responses leave together.
@@ -32,6 +32,7 @@ pub(super) struct RequestGroup {
     kind: Option<BatchKind>,
     pub requests: Vec<EncodedRequest>,
     pub size_bytes: usize,
+    received_at: Option<Duration>,
     reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
 
@@ -57,9 +58,10 @@ impl GroupQueue {
 /// Returns the requests of the frame in `payload`, in groups.
 pub(super) fn split_frame(
     service: &Service,
-    role: Role,
+    caller: &Caller,
     payload: Payload,
 ) -> Result<Vec<RequestGroup>> {
+    let received_at = payload.received_at;
     let (frame, reservation) = payload.into_parts();
     let reservation = reservation.map(Arc::new);
     let (mut groups, mut request_count) = (Vec::<RequestGroup>::new(), 0);
@@ -72,17 +74,26 @@ pub(super) fn split_frame(
         }
         let size_bytes = request.message.len();
         let kind = request.kind.filter(|&kind| {
-            let is_authorized = || role.authorize(OperationKind::from(kind).get_role()).is_ok();
+            let is_authorized = || {
+                // The requests of a batch are not decoded here, so limits could not be applied.
+                caller.get_limits().is_none()
+                    && caller
+                        .authorize(OperationKind::from(kind).get_role())
+                        .is_ok()
+            };
             size_bytes <= LARGE_PAYLOAD_BYTES
                 && (open_batches[kind as usize].is_some()
                     || (service.node.can_batch(kind) && is_authorized()))
         });
-        let index = (kind.and_then(|kind| open_batches[kind as usize])).unwrap_or(groups.len());
+        let index = kind
+            .and_then(|kind| open_batches[kind as usize])
+            .unwrap_or(groups.len());
         if index == groups.len() {
             groups.push(RequestGroup {
                 kind,
                 requests: Vec::with_capacity(kind.map_or(1, |_| MAX_BATCH_SEARCHES)),
                 size_bytes: 0,
+                received_at,
                 reservation: reservation.clone(),
             });
         }
@@ -106,6 +117,7 @@ pub(super) struct StartedGroup {
     service: Arc<Service>,
     reads: Arc<RunningReads>,
     pub size_bytes: usize,
+    received_at: Option<Duration>,
     started_at: Instant,
     _reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
@@ -113,9 +125,9 @@ pub(super) struct StartedGroup {
 impl RequestGroup {
     /// Adds the futures of the requests to `pending`.
     pub(super) fn start(
-        mut self,
+        self,
         service: &Arc<Service>,
-        role: Role,
+        caller: &Caller,
         max_request_bytes: usize,
         pending: &PendingRequests,
     ) {
@@ -123,10 +135,14 @@ impl RequestGroup {
             service: Arc::clone(service),
             reads: Arc::clone(&pending.reads),
             size_bytes: self.size_bytes,
+            received_at: self.received_at,
             started_at: Instant::now(),
             _reservation: self.reservation,
         });
-        if let Some(kind) = self.kind {
+        if let Some(kind) = self
+            .kind
+            .filter(|_| service.authenticator.is_verified(caller))
+        {
             for output in service.node.start_batch(kind, self.requests) {
                 let group = Arc::clone(&group);
                 let finish = move |output| group.finish_batch(kind.into(), output);
@@ -134,29 +150,36 @@ impl RequestGroup {
             }
             return;
         }
-        let mut future = group
-            .execute_request(role, self.requests.remove(0), max_request_bytes)
-            .boxed();
-        pending.push(if self.size_bytes > LARGE_PAYLOAD_BYTES {
-            service.spawn_request(self.size_bytes, future)
-        } else {
-            // The first poll decodes and validates the request, which counts toward the time slice.
-            let completion = (&mut future).now_or_never();
-            completion.map_or(future, |completion| ready(completion).boxed())
-        });
+        for request in self.requests {
+            let mut future = Arc::clone(&group)
+                .execute_request(caller.clone(), request, max_request_bytes)
+                .boxed();
+            pending.push(if self.size_bytes > LARGE_PAYLOAD_BYTES {
+                service.spawn_request(self.size_bytes, future)
+            } else {
+                // The first poll decodes and validates the request, which counts toward the time slice.
+                let completion = (&mut future).now_or_never();
+                completion.map_or(future, |completion| ready(completion).boxed())
+            });
+        }
     }
 }
 
 impl StartedGroup {
     fn finish_batch(self: Arc<Self>, kind: OperationKind, mut output: BatchOutput) -> Completion {
         let (count, elapsed) = (output.response_count, self.started_at.elapsed());
-        (self.service.metrics).record_batch(kind, count, &output.error_codes, elapsed);
+        self.service
+            .metrics
+            .record_batch(kind, count, &output.error_codes, elapsed);
         let finish_request = |(id, response): (u64, BoxFuture<'static, response::Body>)| {
             let group = Arc::clone(&self);
             let finish = async move {
                 // A cancelled read is not recorded, like one whose caller disconnects.
                 let response = response.inspect(|body| {
-                    (group.service.metrics).record(kind, body, group.started_at.elapsed());
+                    group
+                        .service
+                        .metrics
+                        .record(kind, body, group.started_at.elapsed());
                 });
                 let body = match kind {
                     OperationKind::Write => response.await,
@@ -170,6 +193,7 @@ impl StartedGroup {
             responses: output.take_frame().into(),
             response_count: count,
             has_pending_searches: kind == OperationKind::Search && !output.deferred.is_empty(),
+            is_replication: false,
             charges: output.charges,
             deferred: output.deferred.into_iter().map(finish_request).collect(),
             group: self,
@@ -178,7 +202,7 @@ impl StartedGroup {
 
     async fn execute_request(
         self: Arc<Self>,
-        role: Role,
+        caller: Caller,
         request: EncodedRequest,
         max_bytes: usize,
     ) -> Completion {
@@ -189,7 +213,7 @@ impl StartedGroup {
             }) => self.reads.cancel_reads(&cancellation.ids),
             Ok(Request { id, body }) => {
                 let is_read = body.as_ref().is_some_and(request::Body::is_read);
-                let response = pin!(self.service.execute(role, body));
+                let response = pin!(self.service.execute(&caller, body, self.received_at));
                 match is_read {
                     true => self.reads.run_read(id, response).await,
                     false => response.await,
@@ -203,6 +227,13 @@ impl StartedGroup {
     async fn encode_response(self: Arc<Self>, id: u64, body: response::Body) -> Completion {
         let size_bytes = body.encoded_len();
         let charge = ResponseCharge::record(size_bytes);
+        let is_replication = matches!(
+            body,
+            response::Body::PullChanges(_)
+                | response::Body::Heartbeat(_)
+                | response::Body::GetLayout(_)
+                | response::Body::ExchangeReports(_)
+        );
         let encode = move || {
             let mut frame = Vec::new();
             ResponseWriter {
@@ -212,15 +243,16 @@ impl StartedGroup {
             .write_body(body);
             frame
         };
-        let responses = if size_bytes > BULK_PAYLOAD_BYTES {
-            self.service.spawn_compute(size_bytes, encode).await
-        } else {
-            encode()
+        let responses = match size_bytes {
+            ..=BULK_PAYLOAD_BYTES => encode(),
+            _ if is_replication => self.service.run_unpaced(async { encode() }).await,
+            _ => self.service.spawn_compute(size_bytes, encode).await,
         };
         Completion {
             responses: responses.into(),
             response_count: 1,
             has_pending_searches: false,
+            is_replication,
             charges: Vec::from_iter(charge),
             deferred: Vec::new(),
             group: self,
@@ -258,6 +290,7 @@ mod tests {
                 kind: None,
                 requests: vec![request],
                 size_bytes: 0,
+                received_at: None,
                 reservation: None,
             });
         };

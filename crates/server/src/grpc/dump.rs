@@ -12,27 +12,34 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use tidegate_core::{Error, Result};
 use tidegate_node::Dump;
+use tidegate_proto::DumpRequest;
 use tokio::sync::mpsc;
 
 use super::decode::decode_message;
-use super::framing::encode_message;
+use super::framing::{PREFIX_BYTES, create_prefix, encode_message};
 use super::{create_error_response, create_response, create_trailers, read_unary_payload};
-use crate::security::Role;
+use crate::security::{Caller, Role};
 use crate::service::Service;
 
 /// A client that reads nothing for this long loses its snapshot, which costs the node memory.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const QUEUED_MESSAGES: usize = 2;
 
-pub(super) async fn serve_dump(service: Arc<Service>, role: Role, body: Body) -> Response {
+pub(super) async fn serve_dump(service: Arc<Service>, caller: Caller, body: Body) -> Response {
     let start = async {
-        role.authorize(Role::Read)?;
+        caller.authorize(Role::Read)?;
         let payload = read_unary_payload(&service, body).await?;
-        service
-            .node
-            .get_log_node()?
-            .start_dump(decode_message("DumpRequest", payload.as_slice())?)
-            .await
+        let mut request: DumpRequest = decode_message("DumpRequest", payload.as_slice())?;
+        let limits = caller.get_limits();
+        if let Some(limits) = limits {
+            request.options.get_or_insert_default().scope = limits.format_scope();
+            if !request.collection.is_empty() {
+                limits.check_name(&request.collection)?;
+            }
+        }
+        let is_listed = |name: &str| limits.is_none_or(|limits| limits.allows_name(name));
+        let node = service.node.get_log_node()?;
+        node.start_dump(request, is_listed).await
     };
     let dump = match start.await {
         Ok(dump) => dump,
@@ -42,7 +49,7 @@ pub(super) async fn serve_dump(service: Arc<Service>, role: Role, body: Body) ->
     let outcome = tokio::spawn(async move {
         let outcome = service
             .shutdown
-            .run_until_cancelled(send_messages(dump, sender))
+            .run_until_cancelled(send_messages(&service, &caller, dump, sender))
             .await;
         outcome.unwrap_or_else(|| Err(create_stop_error()))
     });
@@ -54,17 +61,38 @@ pub(super) async fn serve_dump(service: Arc<Service>, role: Role, body: Body) ->
     create_response(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))))
 }
 
+/// Returns the `body` of a `Dump` call with its `tokens` merged, for a log node of any release.
+pub(crate) async fn merge_dump_tokens(service: &Service, body: Body) -> Result<Body> {
+    let payload = read_unary_payload(service, body).await?;
+    let mut request: DumpRequest = decode_message("DumpRequest", payload.as_slice())?;
+    request.options.get_or_insert_default().merge_tokens()?;
+    Ok(encode_message(&request).into())
+}
+
 fn create_stop_error() -> Error {
     Error::unavailable("the node is shutting down")
 }
 
-async fn send_messages(mut dump: Dump, sender: mpsc::Sender<Bytes>) -> Result<()> {
+async fn send_messages(
+    service: &Service,
+    caller: &Caller,
+    mut dump: Dump,
+    sender: mpsc::Sender<Bytes>,
+) -> Result<()> {
     loop {
-        let step = tokio::task::spawn_blocking(move || Some((encode_message(&dump.next()?), dump)));
+        let step = tokio::task::spawn_blocking(move || {
+            let mut message = vec![0; PREFIX_BYTES];
+            dump.encode_next_message(&mut message).then(|| {
+                let prefix = create_prefix(message.len() - PREFIX_BYTES);
+                message[..PREFIX_BYTES].copy_from_slice(&prefix);
+                (message.into(), dump)
+            })
+        });
         let Some((message, rest)) = step.await.map_err(|_| create_stop_error())? else {
             return Ok(());
         };
         dump = rest;
+        service.authenticator.verify_caller(caller, false).await?;
         sender
             .send_timeout(message, SEND_TIMEOUT)
             .await

@@ -36,7 +36,7 @@ pub(super) fn create_prefix(length: usize) -> [u8; PREFIX_BYTES] {
 }
 
 /// Returns `message` with its prefix.
-pub(super) fn encode_message(message: &impl Message) -> Bytes {
+pub(crate) fn encode_message(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut buffer = Vec::with_capacity(PREFIX_BYTES + length);
     buffer.extend(create_prefix(length));
@@ -75,6 +75,8 @@ pub(super) struct MessageReader {
     budget: MemoryBudget,
     max_message_bytes: usize,
     unread_chunk: Bytes,
+    /// The length of the body so far.
+    pub received_bytes: u64,
     prefix: Vec<u8>,
     payload: Payload,
     /// Absent if a message that exceeds the budget is refused.
@@ -94,6 +96,7 @@ impl MessageReader {
             budget,
             max_message_bytes,
             unread_chunk: Bytes::new(),
+            received_bytes: 0,
             prefix: Vec::with_capacity(PREFIX_BYTES),
             payload: Payload::default(),
             waiting_streams: None,
@@ -110,6 +113,10 @@ impl MessageReader {
             waiting_streams: Some(waiting_streams),
             ..self
         }
+    }
+
+    pub(super) fn has_partial_message(&self) -> bool {
+        !self.prefix.is_empty()
     }
 
     /// Polls for the next message. `None` marks the end of the body.
@@ -143,6 +150,7 @@ impl MessageReader {
             match Pin::new(&mut self.body).poll_frame(context) {
                 Poll::Ready(Some(Ok(frame))) => {
                     self.unread_chunk = frame.into_data().unwrap_or_default();
+                    self.received_bytes += self.unread_chunk.len() as u64;
                 }
                 Poll::Ready(None) if is_between_messages => return Poll::Ready(Ok(None)),
                 Poll::Ready(_) => {

@@ -17,26 +17,31 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, Uri};
 use axum::response::Response;
-use futures::future::{BoxFuture, ready};
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::{Error, Result};
-use tidegate_proto::{MAX_PROXIED_REQUEST_BYTES, PROXY_METADATA_KEY, convert_error_to_status};
+use tidegate_proto::{
+    MAX_PROXIED_REQUEST_BYTES, PROXY_METADATA_KEY, UPLOAD_REPORTS_METADATA_KEY,
+    convert_error_to_status,
+};
 use tonic::Status;
 
 use self::decode::decode_message;
-pub(crate) use self::framing::WaitingStreams;
-use self::framing::{MessageReader, encode_message};
+pub(crate) use self::dump::merge_dump_tokens;
+use self::framing::MessageReader;
+pub(crate) use self::framing::{WaitingStreams, encode_message};
 use self::multiplex::MultiplexStream;
 pub(crate) use self::standard_services::KeylessCalls;
 use self::standard_services::StandardServices;
 use crate::endpoint::{Endpoint, start_unary};
 use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_timeout_error};
-use crate::security::Role;
+use crate::security::{Caller, Role};
 use crate::service::Service;
 
 const SERVICE_NAME: &str = tidegate_proto::tidegate_server::SERVICE_NAME;
@@ -61,66 +66,85 @@ impl GrpcRouter {
         keyless_calls: &KeylessCalls,
         waiting_streams: &WaitingStreams,
     ) -> BoxFuture<'static, Response> {
-        let uri = request.uri().clone();
-        let Some((SERVICE_NAME, method)) = uri.path().trim_start_matches('/').split_once('/')
-        else {
+        if find_method(request.uri()).is_none() {
             let response = self.standard_services.serve_call(request, keyless_calls);
             return response.unwrap_or_else(create_error_response).boxed();
-        };
-        let role = match self.service.authenticate(request.headers()) {
-            Ok(role) => role,
-            Err(error) => return ready(create_error_response(error)).boxed(),
-        };
-        let is_proxied = request.headers().contains_key(PROXY_METADATA_KEY);
-        let (service, body) = (self.service.clone(), request.into_body());
-        if method == "Multiplex" {
-            let max_request_bytes = match is_proxied && role.authorize(Role::Admin).is_ok() {
+        }
+        serve_call(self.service.clone(), request, waiting_streams.clone()).boxed()
+    }
+}
+
+/// Returns the method in `uri` if it is one of the Tidegate service.
+fn find_method(uri: &Uri) -> Option<&str> {
+    let (service_name, method) = uri.path().trim_start_matches('/').split_once('/')?;
+    (service_name == SERVICE_NAME).then_some(method)
+}
+
+async fn serve_call(
+    service: Arc<Service>,
+    request: Request,
+    waiting_streams: WaitingStreams,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    let caller = match service.authenticator.authenticate(&parts).await {
+        Ok(caller) => caller,
+        Err(error) => return create_error_response(error),
+    };
+    let reports_uploads = parts.headers.contains_key(UPLOAD_REPORTS_METADATA_KEY);
+    let (is_proxied, uri) = (parts.headers.contains_key(PROXY_METADATA_KEY), parts.uri);
+    match find_method(&uri).unwrap_or_default() {
+        "Multiplex" => {
+            let max_request_bytes = match is_proxied && caller.authorize(Role::Admin).is_ok() {
                 true => MAX_PROXIED_REQUEST_BYTES,
                 false => MAX_REQUEST_BYTES,
             };
             let stream = MultiplexStream::new(
                 service,
-                role,
+                caller,
                 body,
                 max_request_bytes,
-                waiting_streams.clone(),
+                waiting_streams,
+                reports_uploads,
             );
-            return ready(create_response(Body::new(stream))).boxed();
+            create_response(Body::new(stream))
         }
-        if method == "Dump" {
-            return dump::serve_dump(service, role, body).boxed();
-        }
-        start_unary(method, service, role, body).unwrap_or_else(|| {
-            let status = Status::unimplemented(format!("{SERVICE_NAME} has no method {method:?}"));
-            ready(status.into_http()).boxed()
-        })
+        "Dump" => dump::serve_dump(service, caller, body).boxed().await,
+        method => match start_unary(method, service, caller, body) {
+            Some(response) => response.await,
+            None => Status::unimplemented(format!("{SERVICE_NAME} has no method {method:?}"))
+                .into_http(),
+        },
     }
 }
 
 /// Serves a unary call of the operation `E`.
 pub(crate) async fn serve_unary<E: Endpoint>(
     service: Arc<Service>,
-    role: Role,
+    caller: Caller,
     body: Body,
 ) -> Response {
     let result = async {
-        role.authorize(E::KIND.get_role())?;
+        caller.authorize(E::KIND.get_role())?;
         let payload = read_unary_payload(&service, body).await?;
         let decode = |bytes: &[u8]| decode_message::<E>(E::MESSAGE_NAME, bytes);
         let encode = |response| encode_message(&response);
-        service.execute_payload(role, payload, decode, encode).await
+        service
+            .execute_payload(caller, payload, decode, encode)
+            .await
     };
-    match result.await {
-        Ok(message) => {
-            let frames = [
-                Frame::data(message),
-                Frame::trailers(create_trailers(Ok(()))),
-            ];
-            let frames = futures::stream::iter(frames.map(Ok::<_, Infallible>));
-            create_response(Body::new(StreamBody::new(frames)))
-        }
-        Err(error) => create_error_response(error),
-    }
+    result
+        .await
+        .map_or_else(create_error_response, create_unary_response)
+}
+
+/// Returns a successful response with one encoded `message`.
+pub(crate) fn create_unary_response(message: Bytes) -> Response {
+    let frames = [
+        Frame::data(message),
+        Frame::trailers(create_trailers(Ok(()))),
+    ];
+    let frames = futures::stream::iter(frames.map(Ok::<_, Infallible>));
+    create_response(Body::new(StreamBody::new(frames)))
 }
 
 async fn read_unary_payload(service: &Service, body: Body) -> Result<Payload> {

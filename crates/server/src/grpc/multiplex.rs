@@ -28,7 +28,7 @@ use super::dispatch::{GroupQueue, RequestGroup, split_frame};
 use super::framing::{MessageReader, PREFIX_BYTES, WaitingStreams, create_prefix};
 use super::pending::{Completion, PendingRequests};
 use crate::payload::BULK_PAYLOAD_BYTES;
-use crate::security::Role;
+use crate::security::Caller;
 use crate::service::Service;
 use crate::transport::set_bulk_connection;
 
@@ -39,9 +39,10 @@ const MAX_IN_FLIGHT_COUNT: usize = 4096;
 const MAX_IN_FLIGHT_BYTES: usize = MAX_REQUEST_BYTES;
 /// A response frame takes no further response once it has this size.
 const RESPONSE_FRAME_BYTES: usize = 1 << 20;
-/// A larger response is sent from the bulk thread if no other is due. Change streams stay below it.
+/// A larger response is sent from the bulk thread if no other is due.
 const MOVED_RESPONSE_BYTES: usize = 8 << 20;
 const TIME_SLICE: Duration = Duration::from_millis(1);
+const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The requests that have been read, until a frame takes their responses.
 #[derive(Default)]
@@ -52,24 +53,68 @@ struct InFlight {
     size_bytes: usize,
     /// Encoded `ResponseFrame`s, whose concatenation is one too.
     responses: VecDeque<(Bytes, Vec<ResponseCharge>)>,
+    /// Whether the stream has carried replication. It then stays off the bulk thread.
+    has_replication: bool,
 }
 
 impl InFlight {
     fn record_completion(&mut self, completion: Completion) {
+        self.has_replication |= completion.is_replication;
         self.count -= completion.response_count;
         self.size_bytes -= Arc::into_inner(completion.group).map_or(0, |group| group.size_bytes);
         if completion.response_count > 0 {
-            (self.responses).push_back((completion.responses, completion.charges));
+            self.responses
+                .push_back((completion.responses, completion.charges));
         }
+    }
+}
+
+/// Tells a client how far a slow upload has got. Its pings wait behind that, so it would otherwise
+/// take the node for paused.
+#[derive(Default)]
+struct UploadReporter {
+    /// From when further bytes of the arriving frame cause a report.
+    next_time: Option<Instant>,
+    received_bytes: u64,
+    is_report_due: bool,
+}
+
+impl UploadReporter {
+    fn record_progress(&mut self, reader: &MessageReader) {
+        let has_grown = self.received_bytes < reader.received_bytes;
+        self.received_bytes = reader.received_bytes;
+        if !reader.has_partial_message() {
+            self.next_time = None;
+        } else if has_grown {
+            let now = Instant::now();
+            self.is_report_due |= self.next_time.take_if(|time| *time <= now).is_some();
+            self.next_time.get_or_insert(now + UPLOAD_REPORT_INTERVAL);
+        }
+    }
+
+    fn take_report(&mut self) -> Option<Bytes> {
+        std::mem::take(&mut self.is_report_due).then(|| {
+            let report = ResponseFrame {
+                received_bytes: Some(self.received_bytes),
+                ..ResponseFrame::default()
+            };
+            [
+                &create_prefix(report.encoded_len())[..],
+                &report.encode_to_vec(),
+            ]
+            .concat()
+            .into()
+        })
     }
 }
 
 /// The response body of a `Multiplex` call. Polling it drives the requests.
 pub(super) struct MultiplexStream {
     service: Arc<Service>,
-    role: Role,
+    caller: Caller,
     max_request_bytes: usize,
     reader: MessageReader,
+    upload_reporter: Option<UploadReporter>,
     /// A bulk frame on its thread pool.
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
     /// A bulk response that ends the last frame. It is sent without a copy.
@@ -89,10 +134,11 @@ pub(super) struct MultiplexStream {
 impl MultiplexStream {
     pub(super) fn new(
         service: Arc<Service>,
-        role: Role,
+        caller: Caller,
         body: Body,
         max_request_bytes: usize,
         waiting_streams: WaitingStreams,
+        reports_uploads: bool,
     ) -> Self {
         Self {
             reader: MessageReader::new(
@@ -103,8 +149,9 @@ impl MultiplexStream {
             .with_backpressure(waiting_streams),
             shutdown: service.shutdown.child_token().cancelled_owned().boxed(),
             service,
-            role,
+            caller,
             max_request_bytes,
+            upload_reporter: reports_uploads.then(UploadReporter::default),
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),
@@ -131,13 +178,15 @@ impl MultiplexStream {
             } else {
                 match self.reader.poll_message(context)? {
                     Poll::Ready(Some(payload)) if payload.as_slice().len() > BULK_PAYLOAD_BYTES => {
-                        let (service, role) = (self.service.clone(), self.role);
+                        let (service, caller) = (self.service.clone(), self.caller.clone());
                         let size_bytes = payload.as_slice().len();
-                        let split = move || split_frame(&service, role, payload);
+                        let split = move || split_frame(&service, &caller, payload);
                         self.splitting = Some(self.service.spawn_compute(size_bytes, split));
                         continue;
                     }
-                    Poll::Ready(Some(payload)) => split_frame(&self.service, self.role, payload)?,
+                    Poll::Ready(Some(payload)) => {
+                        split_frame(&self.service, &self.caller, payload)?
+                    }
                     Poll::Ready(None) => {
                         self.outcome = Some(Ok(()));
                         return Ok(());
@@ -169,7 +218,7 @@ impl MultiplexStream {
         while let Some(group) = self.queued.pop_group() {
             group.start(
                 &self.service,
-                self.role,
+                &self.caller,
                 self.max_request_bytes,
                 &self.pending,
             );
@@ -193,8 +242,8 @@ impl MultiplexStream {
     fn build_frame(&mut self) -> Bytes {
         self.is_state_requested = false;
         let header = ResponseFrame {
-            responses: Vec::new(),
             state: Some(self.service.node.get_state()),
+            ..ResponseFrame::default()
         };
         let queue = &mut self.in_flight.responses;
         let queued_bytes: usize = queue.iter().map(|(responses, _)| responses.len()).sum();
@@ -233,7 +282,8 @@ impl http_body::Body for MultiplexStream {
             return Poll::Ready(None);
         }
         if let Some((tail, _charges)) = self.frame_tail.take() {
-            set_bulk_connection(tail.len() > MOVED_RESPONSE_BYTES && self.in_flight.count == 0);
+            let may_move = self.in_flight.count == 0 && !self.in_flight.has_replication;
+            set_bulk_connection(may_move && tail.len() > MOVED_RESPONSE_BYTES);
             return Poll::Ready(Some(Ok(Frame::data(tail))));
         }
         set_bulk_connection(false);
@@ -243,12 +293,23 @@ impl http_body::Body for MultiplexStream {
             {
                 self.outcome = Some(Err(error));
             }
+            let this = &mut *self;
+            if let Some(reporter) = &mut this.upload_reporter {
+                reporter.record_progress(&this.reader);
+            }
             self.start_requests();
             self.collect_responses(context);
         }
         if !self.in_flight.responses.is_empty() || self.is_state_requested {
             self.pending.record_frame();
             return Poll::Ready(Some(Ok(Frame::data(self.build_frame()))));
+        }
+        if let Some(report) = self
+            .upload_reporter
+            .as_mut()
+            .and_then(UploadReporter::take_report)
+        {
+            return Poll::Ready(Some(Ok(Frame::data(report))));
         }
         if std::mem::take(&mut self.must_yield) {
             // Unlike an immediate wake-up, this lets the runtime poll for I/O first.

@@ -35,6 +35,8 @@ pub(super) struct Completion {
     pub deferred: Vec<BoxFuture<'static, Completion>>,
     /// Whether the deferred requests are searches, which the node now reports as pending.
     pub has_pending_searches: bool,
+    /// Whether another node needs the response to keep up, so that it must not be paced.
+    pub is_replication: bool,
     pub group: Arc<StartedGroup>,
 }
 

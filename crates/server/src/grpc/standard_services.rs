@@ -129,7 +129,13 @@ impl StandardServices {
         request: &Request,
         connection_calls: &KeylessCalls,
     ) -> Result<Arc<[OwnedSemaphorePermit]>> {
-        if self.service.authenticate(request.headers()).is_ok() {
+        let authorization = crate::security::get_authorization(request.headers());
+        if self
+            .service
+            .authenticator
+            .find_caller(authorization)
+            .is_some()
+        {
             return Ok(Arc::default());
         }
         let is_reflection = request.uri().path().starts_with(REFLECTION_PATH_PREFIX);
@@ -150,7 +156,9 @@ fn create_body(first_message: Payload, mut reader: MessageReader) -> Body {
         let mut message = first_message;
         loop {
             let bytes = message.as_slice();
-            (sender.try_send([&create_prefix(bytes.len()), bytes].concat())).ok()?;
+            sender
+                .try_send([&create_prefix(bytes.len()), bytes].concat())
+                .ok()?;
             let next_message = poll_fn(|context| reader.poll_message(context));
             message = tokio::select! {
                 result = timeout(PAYLOAD_TIMEOUT, next_message) => result.ok()?.ok()??,
@@ -171,7 +179,9 @@ mod tests {
     async fn a_request_is_released_although_its_service_stops_reading() {
         for (message_count, wait_time) in [(1000, PAYLOAD_TIMEOUT / 2), (1, PAYLOAD_TIMEOUT * 2)] {
             let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Vec<u8>>>();
-            (sender.unbounded_send(Ok(create_prefix(0).repeat(message_count)))).unwrap();
+            sender
+                .unbounded_send(Ok(create_prefix(0).repeat(message_count)))
+                .unwrap();
             let reader = MessageReader::new(Body::from_stream(chunks), MemoryBudget::default(), 1);
             let _unread_body = create_body(Payload::default(), reader);
             tokio::time::sleep(wait_time).await;

@@ -96,6 +96,9 @@ struct Faults {
     /// Makes writes to the disk fail.
     #[serde(default)]
     is_disk_full: bool,
+    /// Blocks every flush of the log.
+    #[serde(default)]
+    is_disk_stalled: bool,
     /// A limit on a log node's memory, which only the node itself observes.
     memory_limit_bytes: Option<u64>,
     /// Replaces the free disk space that a log node measures.
@@ -200,6 +203,7 @@ async fn set_faults(mut call: Call) -> HttpResult<Json<Success>> {
         log_delivery_delay: convert_delay(faults.log_delay_ms),
         clock_offset_ms: faults.clock_offset_ms,
         is_disk_full: faults.is_disk_full,
+        is_disk_stalled: faults.is_disk_stalled,
     };
     call.service.node.set_faults(NodeFaults {
         log,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use serde::Serialize;
@@ -18,8 +18,11 @@ use super::error::{HttpError, HttpResult};
 use super::json::{NoFields, create_json_response, encode_json, parse_body, parse_query};
 use crate::endpoint::Endpoint;
 use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_size_error, create_timeout_error};
-use crate::security::Role;
+use crate::security::{Caller, Role};
 use crate::service::Service;
+
+/// An HTTP client cannot see that a URL has passed to another cluster, so the node checks for it.
+pub(crate) static CLUSTER_ID_HEADER: HeaderName = HeaderName::from_static("tidegate-cluster-id");
 
 /// The one parameter of a request's path.
 pub(super) struct PathParameter(pub String);
@@ -39,13 +42,23 @@ impl<S: Send + Sync> FromRequestParts<S> for PathParameter {
     }
 }
 
+/// The parameters of an endpoint that takes no body.
+pub(super) trait FromQuery: DeserializeOwned {
+    fn from_query(query: &str) -> Result<Self, Error> {
+        parse_query(query)
+    }
+}
+
+impl FromQuery for NoFields {}
+
 /// An authenticated request whose body has not been read.
 ///
 /// An endpoint takes its options from the body or from the query string. Options in the other one
 /// are refused, because a token that is silently ignored would break the session's guarantees.
 pub(super) struct Call {
     pub service: Arc<Service>,
-    role: Role,
+    pub caller: Caller,
+    method: Method,
     uri: Uri,
     body: Body,
 }
@@ -55,8 +68,11 @@ impl FromRequest<Arc<Service>> for Call {
 
     async fn from_request(request: Request, service: &Arc<Service>) -> HttpResult<Self> {
         let (parts, body) = request.into_parts();
+        let caller = service.authenticator.authenticate(&parts).await?;
+        check_cluster_id(service, &parts.headers)?;
         Ok(Self {
-            role: service.authenticate(&parts.headers)?,
+            caller,
+            method: parts.method,
             service: service.clone(),
             uri: parts.uri,
             body,
@@ -79,29 +95,39 @@ impl Call {
     }
 
     /// Runs the request that `convert` makes of the query string, and answers with an `R`.
-    pub(super) async fn execute_query<Q: DeserializeOwned, E: Endpoint, R>(
+    pub(super) async fn execute_query<Q: FromQuery, E: Endpoint, R>(
         mut self,
         convert: impl FnOnce(Q) -> E,
     ) -> HttpResult
     where
         R: From<E::Response> + Serialize,
     {
-        self.role.authorize(E::KIND.get_role())?;
-        let request = convert(parse_query(self.uri.query().unwrap_or_default())?);
+        self.caller.authorize(E::KIND.get_role())?;
+        let request = convert(Q::from_query(self.uri.query().unwrap_or_default())?);
         let payload = self.read_payload().await?;
         self.execute::<E, R>(payload, |body| check_no_body(body).map(|()| request))
             .await
     }
 
+    /// Returns the query string of a request that only reports on the node.
+    pub(super) fn parse_parameters<Q: DeserializeOwned>(&self) -> Result<Q, Error> {
+        parse_query(self.uri.query().unwrap_or_default())
+    }
+
+    /// Checks a request that takes no body.
+    pub(super) async fn check_empty_body(&mut self) -> HttpResult<()> {
+        Ok(check_no_body(self.read_payload().await?.as_slice())?)
+    }
+
     /// Returns the JSON body of an administrator's request.
     pub(super) async fn parse_admin_body<B: DeserializeOwned>(&mut self) -> HttpResult<B> {
-        let payload = self.accept_payload(Role::Admin).await?;
+        let payload = self.accept_admin_payload().await?;
         Ok(parse_body(payload.as_slice())?)
     }
 
     /// Checks an administrator's request that takes no body.
     pub(super) async fn check_admin_request(&mut self) -> HttpResult<()> {
-        let payload = self.accept_payload(Role::Admin).await?;
+        let payload = self.accept_admin_payload().await?;
         Ok(check_no_body(payload.as_slice())?)
     }
 
@@ -117,13 +143,22 @@ impl Call {
         };
         let body = self
             .service
-            .execute_payload(self.role, payload, decode, encode)
+            .execute_payload(self.caller, payload, decode, encode)
             .await?;
         Ok(create_json_response(body))
     }
 
+    async fn accept_admin_payload(&mut self) -> HttpResult<Payload> {
+        let payload = self.accept_payload(Role::Admin).await?;
+        let authenticator = &self.service.authenticator;
+        authenticator.verify_caller(&self.caller, false).await?;
+        let (key, path) = (authenticator.get_key_name(&self.caller), self.uri.path());
+        tracing::info!(method = %self.method, path, key, "received an administrative request");
+        Ok(payload)
+    }
+
     async fn accept_payload(&mut self, required_role: Role) -> HttpResult<Payload> {
-        self.role.authorize(required_role)?;
+        self.caller.authorize(required_role)?;
         if let Some(query) = self.uri.query() {
             parse_query::<NoFields>(query)?;
         }
@@ -133,6 +168,7 @@ impl Call {
     async fn read_payload(&mut self) -> HttpResult<Payload> {
         let read = async {
             let mut payload = Payload::default();
+            payload.received_at = Some(tidegate_log::host::read_boot_time());
             loop {
                 let remaining_length = self.body.size_hint().lower() as usize;
                 let length = remaining_length.saturating_add(payload.as_slice().len());
@@ -154,6 +190,25 @@ impl Call {
         let result = tokio::time::timeout(PAYLOAD_TIMEOUT, read).await;
         result.map_err(|_| create_timeout_error())?
     }
+}
+
+fn check_cluster_id(service: &Service, headers: &HeaderMap) -> Result<(), Error> {
+    let Some(value) = headers.get(&CLUSTER_ID_HEADER) else {
+        return Ok(());
+    };
+    let text = String::from_utf8_lossy(value.as_bytes());
+    let expected_id = u64::from_str_radix(&text, 16).map_err(|_| {
+        Error::invalid_argument(format!(
+            "header {CLUSTER_ID_HEADER} must be a cluster_id of /v1/status, got {}",
+            quote(&text)
+        ))
+    })?;
+    if service.node.get_state().cluster_id == Some(expected_id) {
+        return Ok(());
+    }
+    Err(Error::unavailable(format!(
+        "the node does not belong to cluster {expected_id:016x}"
+    )))
 }
 
 fn check_no_body(body: &[u8]) -> Result<(), Error> {

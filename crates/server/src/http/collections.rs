@@ -1,26 +1,32 @@
-//! Creating, describing and deleting collections.
+//! Creating, describing and deleting collections and their aliases.
 
 use serde::Serialize;
+use tidegate_core::limits::MAX_TEXT_ATTRIBUTES;
 use tidegate_proto as proto;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use super::call::{Call, PathParameter};
+use super::call::{Call, FromQuery, PathParameter};
 use super::error::HttpResult;
-use super::json::{Integer, NonEmptyString};
-use super::openapi::{CollectionPath, IndexKind, Metric};
+use super::json::{BoundedList, Integer, NonEmptyString, parse_query};
+use super::openapi::{
+    CollectionName, CollectionPath, IndexKind, Metric, TextAttribute, VectorType,
+};
 use super::options::{
     ReadReceipt, WriteResponse, convert_all, define_read_request, define_write_request,
 };
+use super::tokens::Token;
 
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_collections))
         .routes(routes!(rebuild_index))
+        .routes(routes!(set_alias, delete_alias))
         .routes(routes!(
             create_collection,
             get_collection,
+            update_collection,
             delete_collection
         ))
 }
@@ -32,6 +38,26 @@ define_write_request! {
         dimension: Integer,
         #[schema(value_type = Metric)]
         metric: String,
+        #[schema(value_type = Option<VectorType>)]
+        vector_type: Option<NonEmptyString>,
+        /// The attributes that the text index covers.
+        #[schema(value_type = Option<BTreeSet<TextAttribute>>, max_items = 32)]
+        text_attributes: Option<BoundedList<String, MAX_TEXT_ATTRIBUTES>>,
+    }
+}
+
+define_write_request! {
+    struct UpdateCollectionRequest {
+        /// The attributes that the text index covers. An empty list drops the index.
+        #[schema(value_type = BTreeSet<TextAttribute>, max_items = 32)]
+        text_attributes: BoundedList<String, MAX_TEXT_ATTRIBUTES>,
+    }
+}
+
+define_write_request! {
+    struct SetAliasRequest {
+        #[schema(value_type = CollectionName)]
+        collection: String,
     }
 }
 
@@ -45,23 +71,48 @@ define_write_request! {
 define_write_request! {
     #[derive(IntoParams)]
     #[into_params(parameter_in = Query)]
-    struct WriteQuery {}
+    pub(super) struct WriteQuery {}
 }
 
 define_read_request! {
     #[derive(IntoParams)]
     #[into_params(parameter_in = Query)]
-    struct ReadQuery {}
+    pub(super) struct ReadQuery {}
 }
+
+/// In a query string, a list of tokens is a repeated `token` parameter.
+macro_rules! implement_from_query {
+    ($name:ident) => {
+        impl FromQuery for $name {
+            fn from_query(query: &str) -> tidegate_core::Result<Self> {
+                let (token, other_parameters) = Token::split_query(query);
+                Ok(Self {
+                    token: Some(token),
+                    ..parse_query(&other_parameters)?
+                })
+            }
+        }
+    };
+}
+
+implement_from_query!(ReadQuery);
+implement_from_query!(WriteQuery);
 
 #[derive(Serialize, ToSchema)]
 struct Collection {
+    /// Never an alias.
     name: String,
     dimension: u32,
     #[schema(value_type = Metric)]
     metric: String,
+    #[schema(value_type = VectorType)]
+    vector_type: String,
     #[schema(value_type = IndexKind)]
     index: String,
+    /// The attributes that the text index covers.
+    text_attributes: Vec<String>,
+    /// The other names.
+    aliases: Vec<String>,
 }
 
 impl From<proto::Collection> for Collection {
@@ -70,7 +121,14 @@ impl From<proto::Collection> for Collection {
             name: collection.name,
             dimension: collection.dimension,
             metric: collection.metric,
+            // A node of release 0.3 may have answered.
+            vector_type: tidegate_core::VectorType::parse_field(&collection.vector_type)
+                .map_or(collection.vector_type, |vector_type| {
+                    vector_type.to_string()
+                }),
             index: collection.index,
+            text_attributes: collection.text_attributes,
+            aliases: collection.aliases,
         }
     }
 }
@@ -120,11 +178,32 @@ async fn create_collection(PathParameter(collection): PathParameter, call: Call)
         collection,
         dimension: body.dimension.0,
         metric: body.metric,
+        vector_type: NonEmptyString::into_text(body.vector_type),
+        text_attributes: body.text_attributes.map_or_else(Vec::new, |list| list.0),
     };
     call.execute_body::<_, _, WriteResponse>(convert).await
 }
 
-/// Delete a collection and its rows.
+/// Change the text attributes of a collection.
+///
+/// Each replica builds a new text index. Text searches wait for it, and other requests do not.
+#[utoipa::path(patch, path = "/v1/collections/{name}", tag = "collections", params(CollectionPath),
+    request_body = UpdateCollectionRequest,
+    responses((status = OK, description = "The change is committed", body = WriteResponse)))]
+async fn update_collection(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: UpdateCollectionRequest| proto::UpdateCollectionRequest {
+        options: body.take_options(),
+        collection,
+        text_attributes: Some(proto::TextAttributes {
+            names: body.text_attributes.0,
+        }),
+    };
+    call.execute_body::<_, _, WriteResponse>(convert).await
+}
+
+/// Delete a collection, its rows and its aliases.
+///
+/// An alias in place of its name gives `FAILED_PRECONDITION`.
 #[utoipa::path(delete, path = "/v1/collections/{name}", tag = "collections",
     params(CollectionPath, WriteQuery),
     responses((status = OK, description = "The deletion is committed", body = WriteResponse)))]
@@ -132,6 +211,33 @@ async fn delete_collection(PathParameter(collection): PathParameter, call: Call)
     let convert = |mut query: WriteQuery| proto::DeleteCollectionRequest {
         options: query.take_options(),
         collection,
+    };
+    call.execute_query::<_, _, WriteResponse>(convert).await
+}
+
+/// Make a name an alias of a collection.
+///
+/// An existing alias moves atomically. The name of a collection gives `ALREADY_EXISTS`.
+#[utoipa::path(put, path = "/v1/aliases/{name}", tag = "collections", params(CollectionPath),
+    request_body = SetAliasRequest,
+    responses((status = OK, description = "The alias is set", body = WriteResponse)))]
+async fn set_alias(PathParameter(name): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut body: SetAliasRequest| proto::SetAliasRequest {
+        options: body.take_options(),
+        name,
+        collection: body.collection,
+    };
+    call.execute_body::<_, _, WriteResponse>(convert).await
+}
+
+/// Delete an alias. Its collection stays.
+#[utoipa::path(delete, path = "/v1/aliases/{name}", tag = "collections",
+    params(CollectionPath, WriteQuery),
+    responses((status = OK, description = "The deletion is committed", body = WriteResponse)))]
+async fn delete_alias(PathParameter(name): PathParameter, call: Call) -> HttpResult {
+    let convert = |mut query: WriteQuery| proto::DeleteAliasRequest {
+        options: query.take_options(),
+        name,
     };
     call.execute_query::<_, _, WriteResponse>(convert).await
 }

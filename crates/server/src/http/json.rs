@@ -142,7 +142,7 @@ pub(super) fn create_json_response(body: Bytes) -> Response {
 }
 
 /// A JSON response.
-pub(super) struct Json<T>(pub T);
+pub(crate) struct Json<T>(pub T);
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
@@ -158,7 +158,7 @@ pub struct Timestamp(pub u64);
 
 impl Serialize for Timestamp {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&self.0)
+        serializer.serialize_str(itoa::Buffer::new().format(self.0))
     }
 }
 
@@ -244,6 +244,13 @@ impl RawJson {
             restore_reserved_keys(Box::<str>::from(json.0).into())
         })
     }
+}
+
+/// Keeps `null` as a value, which `Option` would take for an absent field.
+pub(super) fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(input).map(Some)
 }
 
 /// An optional string whose protobuf form cannot tell empty from absent.

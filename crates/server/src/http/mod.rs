@@ -5,9 +5,11 @@ mod call;
 mod collections;
 mod error;
 mod json;
+mod keys;
 mod monitoring;
 mod openapi;
 mod options;
+mod projection;
 mod purge;
 mod reserved_keys;
 mod rows;
@@ -15,6 +17,7 @@ mod search;
 mod shards;
 pub(crate) mod status;
 mod status_page;
+mod tokens;
 mod write;
 
 use std::sync::Arc;
@@ -27,7 +30,10 @@ use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 
+pub(crate) use self::call::CLUSTER_ID_HEADER;
 pub(crate) use self::error::{HttpError, encode_error};
+pub(crate) use self::json::Json;
+pub(crate) use self::monitoring::{SUCCESS, create_readiness_error};
 pub(crate) use self::search::is_search_path;
 pub(crate) use self::status_page::STATUS_SCRIPT_PATH;
 use crate::service::Service;
@@ -43,6 +49,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
         .merge(search::create_routes())
         .merge(status::create_routes())
         .merge(monitoring::create_routes())
+        .merge(keys::create_routes())
         .merge(shards::create_routes())
         .merge(purge::create_routes())
         .merge(admin::create_routes(service.is_fault_injection_enabled))

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidegate_core::{Error, ErrorCode, Timestamp, Watermark};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
@@ -30,12 +30,12 @@ pub(super) fn create_routes() -> ApiRouter {
 
 /// The response of a request that has no result.
 #[derive(Serialize, ToSchema)]
-pub(super) struct Success {
+pub(crate) struct Success {
     #[schema(example = "ok")]
     status: &'static str,
 }
 
-pub(super) const SUCCESS: Json<Success> = Json(Success { status: "ok" });
+pub(crate) const SUCCESS: Json<Success> = Json(Success { status: "ok" });
 
 /// Check that the process is running.
 #[utoipa::path(get, path = "/healthz", tag = "monitoring", security(()),
@@ -69,18 +69,32 @@ async fn check_write_readiness(State(service): State<Arc<Service>>) -> HttpResul
 }
 
 fn build_refusal(service: &Service, message: &str) -> Error {
+    let watermark = Watermark(Timestamp(service.node.get_state().watermark));
+    create_readiness_error(message, watermark)
+}
+
+pub(crate) fn create_readiness_error(message: &str, watermark: Watermark) -> Error {
     Error::new(ErrorCode::NotReady, message)
-        .with_watermark(Watermark(Timestamp(service.node.get_state().watermark)))
+        .with_watermark(watermark)
         .with_retry_after_ms(READINESS_RETRY_AFTER_MS)
 }
 
+/// Unknown parameters are ignored, because scrapers can add their own.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct MetricsQuery {
+    /// False leaves out the series with the label `collection`.
+    collections: Option<bool>,
+}
+
 /// Get the node's Prometheus metrics.
-#[utoipa::path(get, path = "/metrics", tag = "monitoring",
+#[utoipa::path(get, path = "/metrics", tag = "monitoring", params(MetricsQuery),
     responses((status = OK, description = "The metrics", body = String,
         content_type = "application/openmetrics-text")))]
-async fn get_metrics(call: Call) -> impl IntoResponse {
-    (
-        [(CONTENT_TYPE, METRICS_CONTENT_TYPE)],
-        encode_metrics(&call.service),
-    )
+async fn get_metrics(call: Call) -> HttpResult<impl IntoResponse> {
+    call.caller.check_unlimited("/metrics")?;
+    let has_collections = call.parse_parameters::<MetricsQuery>()?.collections != Some(false);
+    let service = Arc::clone(&call.service);
+    let report = service.run_unpaced(async move { encode_metrics(&call.service, has_collections) });
+    Ok(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], report.await))
 }

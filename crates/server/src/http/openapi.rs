@@ -10,7 +10,8 @@ use tidegate_core::ErrorCode;
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::error::{ErrorResponse, get_status_code};
-use super::options::{Consistency, MaxStalenessMs, OnLag, RequestId, TimeoutMs, Token};
+use super::options::{Consistency, MaxStalenessMs, OnLag, RequestId, TimeoutMs};
+use super::tokens::Token;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -34,7 +35,7 @@ struct Document;
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct CollectionPath {
-    /// The collection's name: up to 255 bytes, without slashes or control characters.
+    /// The name or alias of a collection: up to 255 bytes, without slashes or control characters.
     #[param(
         min_length = 1,
         max_length = 255,
@@ -44,10 +45,25 @@ pub(super) struct CollectionPath {
     name: String,
 }
 
+/// The name or alias of a collection.
+#[derive(ToSchema)]
+#[schema(
+    min_length = 1,
+    max_length = 255,
+    pattern = r"^[^/\x00-\x1f\x7f-\x9f]+$",
+    example = "notes"
+)]
+pub(super) struct CollectionName(String);
+
 /// The id of a row: up to 512 bytes.
 #[derive(ToSchema)]
 #[schema(min_length = 1, max_length = 512, example = "ticket-17")]
 pub(super) struct RowId(String);
+
+/// The name or nested path of an attribute with text: up to 255 bytes.
+#[derive(ToSchema)]
+#[schema(min_length = 1, max_length = 255, example = "body")]
+pub(super) struct TextAttribute(String);
 
 /// A component of a vector, stored as float32. Its magnitude is at most 1e17.
 #[derive(ToSchema)]
@@ -56,14 +72,14 @@ pub(super) struct Component(f32);
 
 /// A JSON object of up to 64 KiB.
 #[derive(ToSchema)]
-#[schema(value_type = Object, example = json!({"team": "billing"}))]
-pub(super) struct Attributes(Value);
+#[schema(example = json!({"team": "billing"}))]
+pub(super) struct Attributes(BTreeMap<String, Value>);
 
-/// A MongoDB-style condition on top-level attributes, nested at most 16 deep. The operators are
-/// `$eq $ne $in $nin $gt $gte $lt $lte $exists $and $or $not`.
+/// A MongoDB-style condition on attributes or paths like `a.b`, at most 16 deep. The operators are
+/// `$eq $ne $in $nin $gt $gte $lt $lte $exists $match $and $or $not`.
 #[derive(ToSchema)]
-#[schema(value_type = Object, example = json!({"team": "billing", "created": {"$gte": 17}}))]
-pub(super) struct Filter(Value);
+#[schema(example = json!({"team": "billing", "created": {"$gte": 17}}))]
+pub(super) struct Filter(BTreeMap<String, Value>);
 
 /// How hits are scored: cosine similarity, dot product or Euclidean distance.
 #[derive(ToSchema)]
@@ -72,6 +88,14 @@ pub(super) enum Metric {
     Cosine,
     Dot,
     L2,
+}
+
+/// The type to which a collection rounds the vectors of its rows.
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+pub(super) enum VectorType {
+    Float32,
+    Float16,
 }
 
 /// The kind of a collection's vector index.

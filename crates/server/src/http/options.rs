@@ -13,11 +13,6 @@ use super::json::{BoundedList, Integer, Timestamp};
 pub(super) type Vector = BoundedList<f32, MAX_DIMENSION>;
 pub(super) type RowList<T> = BoundedList<T, MAX_IDS_PER_REQUEST>;
 
-/// The session token of the latest response. A read covers it, and so does the returned token.
-#[derive(Default, Deserialize, ToSchema)]
-#[schema(max_length = 512, pattern = "^[A-Za-z0-9_-]*$")]
-pub(super) struct Token(pub String);
-
 /// A UUIDv7 of the current time. Copies of a write with one `request_id` apply at most once.
 #[derive(Default, Deserialize, ToSchema)]
 #[schema(
@@ -57,13 +52,13 @@ pub(super) enum Consistency {
 
 /// Defines a request type with the given fields and the read options.
 macro_rules! define_read_request {
-    ($(#[$($attribute:tt)*])* struct $name:ident { $($fields:tt)* }) => {
+    ($(#[$($attribute:tt)*])* $visibility:vis struct $name:ident { $($fields:tt)* }) => {
         #[derive(serde::Deserialize, utoipa::ToSchema)]
         $(#[$($attribute)*])*
         #[serde(deny_unknown_fields)]
-        struct $name {
+        $visibility struct $name {
             $($fields)*
-            token: Option<$crate::http::options::Token>,
+            token: Option<$crate::http::tokens::Token>,
             timeout_ms: Option<$crate::http::options::TimeoutMs>,
             on_lag: Option<$crate::http::options::OnLag>,
             consistency: Option<$crate::http::options::Consistency>,
@@ -71,9 +66,11 @@ macro_rules! define_read_request {
         }
 
         impl $name {
-            fn take_options(&mut self) -> Option<tidegate_proto::ReadOptions> {
+            $visibility fn take_options(&mut self) -> Option<tidegate_proto::ReadOptions> {
+                let token = self.token.take().unwrap_or_default();
                 Some(tidegate_proto::ReadOptions {
-                    token: self.token.take().unwrap_or_default().0,
+                    token: token.single,
+                    tokens: token.list,
                     timeout_ms: self.timeout_ms.map(|value| value.0.0),
                     on_lag: self.on_lag.map_or(0, |value| value as i32),
                     consistency: self.consistency.map_or(0, |value| value as i32),
@@ -87,21 +84,25 @@ macro_rules! define_read_request {
 
 /// Defines a request type with the given fields and the write options.
 macro_rules! define_write_request {
-    ($(#[$($attribute:tt)*])* struct $name:ident { $($fields:tt)* }) => {
+    ($(#[$($attribute:tt)*])* $visibility:vis struct $name:ident { $($fields:tt)* }) => {
         #[derive(serde::Deserialize, utoipa::ToSchema)]
         $(#[$($attribute)*])*
         #[serde(deny_unknown_fields)]
-        struct $name {
+        $visibility struct $name {
             $($fields)*
-            token: Option<$crate::http::options::Token>,
+            token: Option<$crate::http::tokens::Token>,
             request_id: Option<$crate::http::options::RequestId>,
             timeout_ms: Option<$crate::http::options::TimeoutMs>,
         }
 
         impl $name {
-            fn take_options(&mut self) -> Option<tidegate_proto::WriteOptions> {
+            $visibility fn take_options(&mut self) -> Option<tidegate_proto::WriteOptions> {
+                let token = self.token.take().unwrap_or_default();
                 Some(tidegate_proto::WriteOptions {
-                    token: self.token.take().unwrap_or_default().0,
+                    arrival: None,
+                    scope: String::new(),
+                    token: token.single,
+                    tokens: token.list,
                     request_id: self.request_id.take().unwrap_or_default().0,
                     timeout_ms: self.timeout_ms.map(|value| value.0.0),
                 })

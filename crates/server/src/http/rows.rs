@@ -11,6 +11,7 @@ use super::error::HttpResult;
 use super::json::{Integer, RawJson, StoredJson, Timestamp};
 use super::openapi::{Attributes, CollectionPath, Filter, RowId};
 use super::options::{ReadReceipt, RowList, convert_all, define_read_request};
+use super::projection::IncludeAttributes;
 
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new()
@@ -23,6 +24,7 @@ define_read_request! {
     struct GetRequest {
         #[schema(value_type = Vec<RowId>, max_items = 10_000)]
         ids: RowList<String>,
+        include_attributes: Option<IncludeAttributes>,
     }
 }
 
@@ -32,7 +34,9 @@ struct Row {
     /// Absent in a scan whose `include_vectors` is false.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     vector: Vec<f32>,
-    #[schema(value_type = Attributes)]
+    /// Absent if `include_attributes` is false.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Attributes>)]
     attributes: Option<StoredJson>,
     commit_timestamp: Timestamp,
 }
@@ -74,6 +78,11 @@ async fn get(PathParameter(collection): PathParameter, call: Call) -> HttpResult
         options: body.take_options(),
         collection,
         ids: body.ids.0,
+        include_attributes: body
+            .include_attributes
+            .as_ref()
+            .and_then(|field| field.flag),
+        attribute_names: body.include_attributes.and_then(|field| field.names),
     };
     call.execute_body::<_, _, GetResponse>(convert).await
 }
@@ -125,6 +134,7 @@ define_read_request! {
         cursor: Option<String>,
         /// The default is true.
         include_vectors: Option<bool>,
+        include_attributes: Option<IncludeAttributes>,
     }
 }
 
@@ -162,6 +172,11 @@ async fn scan(PathParameter(collection): PathParameter, call: Call) -> HttpResul
         limit: body.limit.map(|limit| limit.0),
         cursor: body.cursor.unwrap_or_default(),
         include_vectors: body.include_vectors,
+        include_attributes: body
+            .include_attributes
+            .as_ref()
+            .and_then(|field| field.flag),
+        attribute_names: body.include_attributes.and_then(|field| field.names),
     };
     call.execute_body::<_, _, ScanResponse>(convert).await
 }

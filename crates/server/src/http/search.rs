@@ -12,6 +12,7 @@ use super::error::HttpResult;
 use super::json::{BoundedList, Integer, NonEmptyString, Object, RawJson, StoredJson, Timestamp};
 use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
 use super::options::{ReadReceipt, Vector, convert_all, define_read_request};
+use super::projection::IncludeAttributes;
 
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new()
@@ -21,7 +22,7 @@ pub(super) fn create_routes() -> ApiRouter {
 
 /// Returns whether `path` is that of [`search`].
 pub(crate) fn is_search_path(path: &str) -> bool {
-    (path.strip_prefix("/v1/collections/"))
+    path.strip_prefix("/v1/collections/")
         .and_then(|rest| rest.split_once('/'))
         .is_some_and(|(_, operation)| operation == "search")
 }
@@ -30,12 +31,12 @@ pub(crate) fn is_search_path(path: &str) -> bool {
 macro_rules! define_search_types {
     ($($fields:tt)*) => {
         define_read_request! {
-            /// Has exactly one of `vector` and `id`.
+            /// Has `text`, one of `vector` and `id`, or both.
             #[schema(example = json!({"vector": [1, 0, 0], "k": 10, "filter": {"team": "billing"}}))]
             struct SearchRequest { $($fields)* }
         }
 
-        /// One search of a batch. Has exactly one of `vector` and `id`.
+        /// One search of a batch. Has `text`, one of `vector` and `id`, or both.
         #[derive(Deserialize, ToSchema)]
         #[serde(deny_unknown_fields)]
         struct Query { $($fields)* }
@@ -48,17 +49,42 @@ define_search_types! {
     /// Searches near the stored row with this id, and leaves that row out.
     #[schema(value_type = Option<RowId>)]
     id: Option<NonEmptyString>,
-    /// The number of hits.
+    /// The number of hits, or with `group_by` of groups.
     #[schema(value_type = u32, minimum = 1, maximum = 1000, example = 10)]
     k: Integer,
     #[schema(value_type = Option<Filter>)]
     filter: Option<RawJson>,
     /// Returns the true top `k` by scanning every matching row. The default is false.
     exact: Option<bool>,
-    /// The default is true.
-    include_attributes: Option<bool>,
+    include_attributes: Option<IncludeAttributes>,
+    /// An attribute or nested path, whose value the rows of a group share. A row without it is its own group.
+    #[schema(value_type = Option<String>, min_length = 1, max_length = 1024, pattern = "^[^$]")]
+    group_by: Option<NonEmptyString>,
+    /// The most hits of a group. The default is 1. It needs `group_by`, and its product with `k` is at most 10,000.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000)]
+    group_size: Option<Integer>,
     /// Leaves out hits that score below it, or above it under `l2`.
     score_threshold: Option<f32>,
+    #[schema(value_type = Option<TextQuery>)]
+    text: Option<Object<TextQuery>>,
+}
+
+/// Ranks by BM25, or with `vector` or `id` by both. It excludes `score_threshold`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TextQuery {
+    /// Words to look for in the collection's `text_attributes`: up to 16 KiB.
+    #[schema(min_length = 1, max_length = 16384, example = "refund ORD-88213")]
+    query: String,
+    /// The text's share of a fused score. The default is at most 0.5, or 0.7 if `query` has a rare code.
+    #[schema(minimum = 0, maximum = 1)]
+    weight: Option<f32>,
+}
+
+impl From<Object<TextQuery>> for proto::TextQuery {
+    fn from(Object(TextQuery { query, weight }): Object<TextQuery>) -> Self {
+        Self { query, weight }
+    }
 }
 
 /// Builds the message `$target` from the search fields of `$source`, and any other fields.
@@ -71,8 +97,12 @@ macro_rules! convert_search {
             k: $source.k.0,
             filter: RawJson::into_text($source.filter),
             exact: $source.exact.unwrap_or_default(),
-            include_attributes: $source.include_attributes,
+            include_attributes: $source.include_attributes.as_ref().and_then(|field| field.flag),
+            attribute_names: $source.include_attributes.and_then(|field| field.names),
+            group_by: NonEmptyString::into_text($source.group_by),
+            group_size: $source.group_size.map(|size| size.0),
             score_threshold: $source.score_threshold,
+            text: $source.text.map(Into::into),
         }
     };
 }
@@ -80,7 +110,7 @@ macro_rules! convert_search {
 #[derive(Serialize, ToSchema)]
 struct Hit {
     id: String,
-    /// Cosine similarity, dot product or Euclidean distance.
+    /// Cosine similarity, dot product or Euclidean distance. With `text`, the BM25 or fused score.
     score: f32,
     commit_timestamp: Timestamp,
     /// Absent if `include_attributes` is false.
@@ -117,7 +147,7 @@ impl From<proto::SearchResponse> for SearchResponse {
     }
 }
 
-/// Find the rows nearest to a vector or to a stored row.
+/// Find the rows nearest to a vector or to a stored row, or most relevant to a text.
 #[utoipa::path(post, path = "/v1/collections/{name}/search", tag = "search",
     params(CollectionPath), request_body = SearchRequest,
     responses((status = OK, description = "The hits", body = SearchResponse)))]

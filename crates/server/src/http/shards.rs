@@ -179,6 +179,7 @@ fn get_topology(call: &Call) -> tidegate_core::Result<&Topology> {
 #[utoipa::path(get, path = "/v1/cluster/shards", tag = "monitoring",
     responses((status = OK, description = "The answering node's view", body = ShardsStatus)))]
 async fn get_shards(call: Call) -> HttpResult<Json<ShardsStatus>> {
+    call.caller.check_unlimited("the shard map")?;
     let topology = get_topology(&call)?;
     let overview = topology.get_overview();
     let map = &overview.state.map;

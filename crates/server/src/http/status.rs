@@ -1,14 +1,17 @@
 //! The state of a node and of its cluster.
 
+use std::sync::Arc;
+
+use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
-use tidegate_proto as proto;
-use utoipa::ToSchema;
+use tidegate_proto::{self as proto, Operation};
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
 use super::call::Call;
 use super::error::HttpResult;
-use super::json::{NoFields, Timestamp};
+use super::json::{Integer, Json, Timestamp};
 use super::options::convert_all;
 
 pub(super) fn create_routes() -> ApiRouter {
@@ -25,7 +28,7 @@ pub struct NodeStatus {
     pub role: String,
     /// The node's failure domain.
     pub zone: String,
-    /// Null until the node belongs to a cluster.
+    /// Null until the node has loaded its rows and belongs to a cluster.
     pub cluster_id: Option<String>,
     /// Null if the node has not heard from a leader recently.
     pub leader_id: Option<String>,
@@ -43,8 +46,11 @@ pub struct NodeStatus {
     pub applied_timestamp: Timestamp,
     /// The lowest watermark of the node's indexes.
     pub watermark: Timestamp,
-    /// The node's indexes.
+    /// The node's indexes, or the requested page of them.
     pub indexes: Vec<IndexStatus>,
+    /// The number of indexes on all pages.
+    #[serde(default)]
+    pub index_count: usize,
     /// The nodes that hold the log. An index node knows only their ids, URLs and zones.
     pub members: Vec<MemberStatus>,
     /// The index nodes of a sharded cluster.
@@ -155,7 +161,7 @@ pub struct IndexStatus {
 /// A long task that precedes readiness.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
-    /// `transfer` (counted in bytes), `replay` (in log entries) or `indexing` (in rows).
+    /// `loading` or `transfer` (counted in bytes), `replay` (in log entries) or `indexing` (in rows).
     pub phase: String,
     /// The units that are done.
     pub completed: u64,
@@ -187,6 +193,8 @@ pub struct MemberStatus {
     pub lag_ms: u32,
     /// The rate at which the member admits reads.
     pub reads_per_second: u32,
+    /// The shortest recent round trip to the member. Null for the answering node, and without an answer.
+    pub round_trip_ms: Option<f32>,
     /// The age of this information. Null if the member has sent no report.
     pub report_age_ms: Option<u32>,
     /// The member's binary. Null if the answering node has had no connection to it.
@@ -217,6 +225,7 @@ impl From<proto::StatusResponse> for NodeStatus {
             catch_up: status.catch_up.map(Progress::from),
             applied_timestamp: Timestamp(status.applied_timestamp),
             watermark: Timestamp(status.watermark),
+            index_count: status.indexes.len(),
             indexes: convert_all(status.indexes),
             members: convert_all(status.members),
             build: status.build.map(Into::into),
@@ -298,18 +307,53 @@ impl From<proto::MemberStatus> for MemberStatus {
             watermark: Timestamp(member.watermark),
             lag_ms: member.lag_ms,
             reads_per_second: member.reads_per_second,
+            round_trip_ms: member.round_trip_ms,
             report_age_ms: member.report_age_ms,
             build: member.build.map(Into::into),
         }
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct StatusQuery {
+    /// The number of `indexes` to skip.
+    #[param(value_type = Option<u64>, maximum = 4_294_967_295_u32)]
+    index_offset: Option<Integer>,
+    /// The most `indexes` to return. The default is all.
+    #[param(value_type = Option<u64>, maximum = 4_294_967_295_u32)]
+    index_limit: Option<Integer>,
+}
+
 /// Get the state of this node and of its cluster.
 ///
 /// A node that is cut off from its peers still answers.
-#[utoipa::path(get, path = "/v1/status", tag = "monitoring",
+#[utoipa::path(get, path = "/v1/status", tag = "monitoring", params(StatusQuery),
     responses((status = OK, description = "The status", body = NodeStatus)))]
-async fn get_status(call: Call) -> HttpResult {
-    let convert = |NoFields {}| proto::StatusRequest {};
-    call.execute_query::<_, _, NodeStatus>(convert).await
+async fn get_status(mut call: Call) -> HttpResult {
+    let query: StatusQuery = call.parse_parameters()?;
+    call.check_empty_body().await?;
+    let service = Arc::clone(&call.service);
+    let respond = async move {
+        let request = proto::StatusRequest {}.into_body();
+        let response = call
+            .service
+            .execute(&call.caller, Some(request), None)
+            .await;
+        let mut status = NodeStatus::from(proto::StatusRequest::unwrap_response(response)?);
+        let page = status
+            .indexes
+            .into_iter()
+            .skip(query.index_offset.map_or(0, |offset| offset.0 as usize));
+        status.indexes = page
+            .take(
+                query
+                    .index_limit
+                    .map_or(usize::MAX, |limit| limit.0 as usize),
+            )
+            .collect();
+        Ok(Json(status).into_response())
+    };
+    service.run_unpaced(respond).await
 }

@@ -8,8 +8,8 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{Object, RawJson, Timestamp};
-use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
+use super::json::{NonEmptyString, Object, RawJson, Timestamp, deserialize_present};
+use super::openapi::{Attributes, CollectionName, CollectionPath, Component, Filter, RowId};
 use super::options::{RowList, Vector, WriteResponse, convert_all, define_write_request};
 
 pub(super) fn create_routes() -> ApiRouter {
@@ -63,6 +63,9 @@ impl From<Object<Update>> for proto::Update {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Condition {
+    /// The row's collection. The default is that of the write.
+    #[schema(value_type = Option<CollectionName>)]
+    collection: Option<NonEmptyString>,
     #[schema(value_type = RowId)]
     id: String,
     commit_timestamp: Timestamp,
@@ -71,6 +74,7 @@ struct Condition {
 impl From<Object<Condition>> for proto::Condition {
     fn from(Object(condition): Object<Condition>) -> Self {
         Self {
+            collection: NonEmptyString::into_text(condition.collection),
             id: condition.id,
             commit_timestamp: condition.commit_timestamp.0,
         }
@@ -111,8 +115,10 @@ define_write_request! {
         updates: Option<RowList<Object<Update>>>,
         #[schema(value_type = Option<Vec<Condition>>, max_items = 10_000)]
         conditions: Option<RowList<Object<Condition>>>,
-        /// Deletes the matching rows before the other parts of the write apply. It must not be empty.
-        #[schema(value_type = Option<Filter>)]
+        /// Deletes the matching rows before the other parts of the write apply. Null is refused, and
+        /// so is a filter that every possible row matches.
+        #[schema(value_type = Filter, required = false)]
+        #[serde(default, deserialize_with = "deserialize_present")]
         delete_filter: Option<RawJson>,
         #[schema(value_type = Option<ConditionalDelete>)]
         delete_if: Option<Object<ConditionalDelete>>,

@@ -12,7 +12,9 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(1);
 
 /// Returns how far `node` can be behind. One that is cut off cannot know what the cluster has committed.
 pub(super) fn measure_lag(node: &Node) -> Duration {
-    let age = (node.get_confirmation_age()).filter(|&age| age > MAX_CONFIRMATION_AGE);
+    let age = node
+        .get_confirmation_age()
+        .filter(|&age| age > MAX_CONFIRMATION_AGE);
     Duration::from_millis(node.get_lag_ms().into()).max(age.unwrap_or_default())
 }
 
@@ -35,8 +37,9 @@ pub(super) fn register_checksum_gauges(registry: &mut Registry, status: &StatusR
 /// A gauge that does not apply to the node's role is absent, so no alert can match it.
 pub(super) fn register_role_gauges(registry: &mut Registry, node: &Node, status: &StatusResponse) {
     if status.role() != NodeRole::Index {
-        let has_space =
-            (node.get_log_node()).is_ok_and(|node| !node.get_space_status().is_exhausted);
+        let has_space = node
+            .get_log_node()
+            .is_ok_and(|node| !node.get_space_status().is_exhausted);
         let is_counted = status.is_voter && status.leader_id.is_some() && has_space;
         registry.register(
             "voter",

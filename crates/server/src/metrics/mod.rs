@@ -11,9 +11,10 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tidegate_core::{ClusterVersion, RELEASE_VERSION, Timestamp};
-use tidegate_log::LogStatus;
-use tidegate_node::NodeMetrics;
+use tidegate_log::{LogStatus, RecoveryCause, format_node_id};
+use tidegate_node::{Node, NodeMetrics, RequestKind};
 use tidegate_proto::{IndexStatus, NodeRole, StatusResponse};
+use tidegate_scheduler::WorkClass;
 
 pub(crate) use self::requests::RequestMetrics;
 use crate::service::Service;
@@ -21,17 +22,27 @@ use crate::service::Service;
 type Labels<const N: usize, Value = &'static str> = [(&'static str, Value); N];
 type GaugeFamily<L> = Family<L, Gauge<f64, AtomicU64>>;
 
-/// Returns all metrics in the OpenMetrics text format.
-pub(crate) fn encode_metrics(service: &Service) -> String {
-    let status = service.node.get_status();
+/// Returns the metrics in the OpenMetrics text format. Those with the label `collection` can be left out.
+pub(crate) fn encode_metrics(service: &Service, has_collections: bool) -> String {
+    let mut status = service.node.get_status();
     let mut registry = Registry::with_prefix("tidegate");
     service.metrics.register(&mut registry);
     register_node_gauges(&mut registry, service, &status);
     register_gate_metrics(&mut registry, service.node.get_metrics());
+    register_disk_counters(&mut registry);
+    match has_collections {
+        true => register_collection_metrics(&mut registry, &service.node),
+        false => status.indexes.clear(),
+    }
     register_index_gauges(&mut registry, &status);
     health::register_checksum_gauges(&mut registry, &status);
     health::register_role_gauges(&mut registry, &service.node, &status);
     register_versions(&mut registry, &status);
+    registry.register(
+        "dropped_log_lines",
+        "Log lines dropped because standard error was blocked",
+        ConstCounter::new(crate::log_queue::get_dropped_line_count()),
+    );
     if let Ok(node) = service.node.get_log_node() {
         register_space_gauges(&mut registry, &node.get_space_status());
     }
@@ -119,8 +130,22 @@ fn register_space_gauges(registry: &mut Registry, status: &tidegate_node::SpaceS
 }
 
 fn register_log_gauges(registry: &mut Registry, status: &LogStatus) {
+    let round_trips = GaugeFamily::<Labels<1, String>>::default();
+    for (&replica, round_trip) in &status.round_trips {
+        let labels = [("peer", format_node_id(replica))];
+        round_trips
+            .get_or_create(&labels)
+            .set(round_trip.as_secs_f64());
+    }
+    let help = "The shortest recent round trip to each member that answers";
+    registry.register("peer_round_trip_seconds", help, round_trips);
     let gauges = [
         ("term", "The Raft term", status.term as f64),
+        (
+            "disk_stalled",
+            "1 if a flush of the log does not end",
+            (status.recovery_cause == Some(RecoveryCause::DiskStalled)).into(),
+        ),
         (
             "log_unapplied_entries",
             "Committed entries that the node has not applied",
@@ -180,6 +205,20 @@ fn register_gate_metrics(registry: &mut Registry, metrics: NodeMetrics) {
         decisions,
     );
 
+    let rates = GaugeFamily::<Labels<1>>::default();
+    for class in WorkClass::PACED {
+        if let Some(cores) = class.get_rate() {
+            rates
+                .get_or_create(&[("class", class.get_name())])
+                .set(cores);
+        }
+    }
+    registry.register(
+        "scheduler_cores",
+        "Cores that a class of work may use, while that is limited",
+        rates,
+    );
+
     let queues = GaugeFamily::<Labels<1>>::default();
     for (queue, length) in [
         ("watermark", metrics.wait_queue_length),
@@ -192,6 +231,57 @@ fn register_gate_metrics(registry: &mut Registry, metrics: NodeMetrics) {
         "read_queue_length",
         "Reads that wait for the watermark, for a worker or for shards",
         queues,
+    );
+}
+
+fn register_disk_counters(registry: &mut Registry) {
+    let disk = tidegate_node::get_disk_statistics();
+    for (name, help, count) in [
+        (
+            "disk_reads",
+            "Uncached vectors and attributes that requests have read",
+            disk.read_count,
+        ),
+        (
+            "disk_own_row_reads",
+            "Those of them in rows that a session token names",
+            disk.own_row_read_count,
+        ),
+        (
+            "disk_read_batches",
+            "Waits of requests for those reads",
+            disk.batch_count,
+        ),
+        (
+            "disk_read_bytes",
+            "The size of those reads",
+            disk.byte_count,
+        ),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+}
+
+fn register_collection_metrics(registry: &mut Registry, node: &Node) {
+    let rows = GaugeFamily::<Labels<1, String>>::default();
+    let requests = Family::<Labels<2, String>, Counter>::default();
+    for (name, metrics) in node.list_collection_metrics() {
+        if let Some(row_count) = metrics.row_count {
+            rows.get_or_create(&[("collection", name.clone())])
+                .set(row_count as f64);
+        }
+        for (kind, count) in RequestKind::NAMES.into_iter().zip(metrics.request_counts) {
+            if count > 0 {
+                let labels = [("collection", name.clone()), ("kind", kind.to_owned())];
+                requests.get_or_create(&labels).inc_by(count);
+            }
+        }
+    }
+    registry.register("collection_rows", "Rows of the collection", rows);
+    registry.register(
+        "collection_requests",
+        "Searches, other reads and writes that named the collection or alias",
+        requests,
     );
 }
 

@@ -7,7 +7,7 @@ use ring::hmac;
 use tidegate_log::ClusterSecret;
 use tidegate_node::NodeConfig;
 
-use super::{ApiKeys, Secret};
+use super::{ApiKeys, KeyGenerator, Secret};
 
 const FORWARDING_KEY_CONTEXT: &[u8] = b"tidegate forwarding key v1";
 const SHARD_KEY_CONTEXT: &[u8] = b"tidegate shard key v1";
@@ -43,6 +43,12 @@ impl Credentials {
              --tls-cert and --tls-key, or --allow-plaintext if the network encrypts all traffic"
         );
         Ok(())
+    }
+
+    /// Returns the generator of the keys in the log, if a configured key can manage them.
+    pub(crate) fn create_key_generator(&self) -> Option<KeyGenerator> {
+        let secret = self.cluster_secret.as_ref().or(self.api_keys.admin.first());
+        secret.map(KeyGenerator::new)
     }
 
     /// Sets the peer credentials of `node`, and returns the keys that the node accepts.
@@ -83,7 +89,7 @@ impl Credentials {
     }
 }
 
-fn encode_hex(bytes: &[u8]) -> String {
+pub(super) fn encode_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

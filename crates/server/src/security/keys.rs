@@ -1,14 +1,19 @@
-//! API keys and their roles.
+//! Roles, and the API keys in the configuration.
 
 use std::fmt;
 use std::str::FromStr;
 
 use subtle::ConstantTimeEq;
-use tidegate_core::{Error, ErrorCode};
+use tidegate_core::{Error, ErrorCode, RowKey};
 use tidegate_node::ResponseAccount;
+
+use super::stored_keys::parse_key_name;
 
 /// The shortest accepted key or cluster secret, in bytes.
 const MIN_SECRET_LENGTH: usize = 16;
+
+/// The keys in the log share this many accounts for unsent responses.
+const STORED_KEY_ACCOUNT_COUNT: usize = 64;
 
 /// An API key or the cluster secret. Neither `Debug` nor a parse error shows its value.
 #[derive(Clone)]
@@ -56,6 +61,11 @@ pub(crate) enum Role {
 }
 
 impl Role {
+    pub(super) fn from_name(name: &str) -> Option<Self> {
+        let roles = [Self::Read, Self::Write, Self::Admin];
+        roles.into_iter().find(|role| role.get_name() == name)
+    }
+
     fn get_name(self) -> &'static str {
         match self {
             Self::Read => "read",
@@ -98,44 +108,75 @@ impl ApiKeys {
         self.read.is_empty() && self.write.is_empty() && self.admin.is_empty()
     }
 
-    /// Returns the role of the key in an `Authorization` header value.
-    pub(crate) fn authenticate(&self, authorization: Option<&[u8]>) -> Result<Role, Error> {
-        Ok(self.find_key(authorization)?.1)
-    }
-
     /// Returns the account of the key in an `Authorization` header value, or the default one.
     pub(crate) fn find_account(&self, authorization: Option<&[u8]>) -> ResponseAccount {
         let key_count = self.read.len() + self.write.len() + self.admin.len();
-        let key = self.find_key(authorization);
-        key.map(|(key_index, _)| ResponseAccount {
-            key_index,
-            key_count,
+        if let Ok((key_index, _)) = self.find_key(authorization) {
+            return ResponseAccount {
+                key_index,
+                key_count,
+            };
+        }
+        // Only a valid key gets responses that are charged, so its name need not be verified here.
+        let name = parse_bearer_key(authorization).and_then(parse_key_name);
+        name.map_or_else(Default::default, |name| ResponseAccount {
+            key_index: key_count + RowKey::from_id(name).0 as usize % STORED_KEY_ACCOUNT_COUNT,
+            key_count: key_count + STORED_KEY_ACCOUNT_COUNT,
         })
-        .unwrap_or_default()
     }
 
-    /// Returns the key's index among all keys, and its role.
-    fn find_key(&self, authorization: Option<&[u8]>) -> Result<(usize, Role), Error> {
-        const SCHEME: &[u8] = b"bearer ";
+    /// Returns the index among all keys of the one in an `Authorization` header value, and its role.
+    pub(crate) fn find_key(&self, authorization: Option<&[u8]>) -> Result<(usize, Role), Error> {
         if self.is_empty() {
             return Ok((0, Role::Admin));
         }
-        let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
-        let presented_key = authorization
-            .and_then(|value| value.split_at_checked(SCHEME.len()))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
-            .map(|(_, key)| key.trim_ascii())
-            .ok_or_else(|| create_error("the header `Authorization: Bearer KEY` is required"))?;
+        let presented_key = parse_bearer_key(authorization).ok_or_else(|| {
+            let message = "the header `Authorization: Bearer KEY` is required";
+            Error::new(ErrorCode::Unauthenticated, message)
+        })?;
         let is_match = |key: &Secret| bool::from(key.0.as_bytes().ct_eq(presented_key));
+        self.list_keys_by_role()
+            .into_iter()
+            .flat_map(|(role, keys)| keys.iter().map(move |key| (role, key)))
+            .enumerate()
+            .find_map(|(index, (role, key))| is_match(key).then_some((index, role)))
+            .ok_or_else(create_invalid_key_error)
+    }
+
+    /// Returns the setting that has the key at `index`, and its position there. Returns `None` for the
+    /// admin key that [`Credentials`](super::Credentials) has appended for other nodes.
+    pub(super) fn describe_key(&self, mut index: usize) -> Option<String> {
+        if index + 1 == self.admin.len() {
+            return None;
+        }
+        for (role, keys) in self.list_keys_by_role() {
+            if index < keys.len() {
+                return Some(format!("{}_key[{index}]", role.get_name()));
+            }
+            index -= keys.len();
+        }
+        Some("(none)".to_owned())
+    }
+
+    fn list_keys_by_role(&self) -> [(Role, &[Secret]); 3] {
         [
             (Role::Admin, &self.admin),
             (Role::Write, &self.write),
             (Role::Read, &self.read),
         ]
-        .into_iter()
-        .flat_map(|(role, keys)| keys.iter().map(move |key| (role, key)))
-        .enumerate()
-        .find_map(|(index, (role, key))| is_match(key).then_some((index, role)))
-        .ok_or_else(|| create_error("the API key in the `Authorization` header is not valid"))
     }
+}
+
+/// Returns the key in an `Authorization` header value.
+pub(super) fn parse_bearer_key(authorization: Option<&[u8]>) -> Option<&[u8]> {
+    const SCHEME: &[u8] = b"bearer ";
+    let (scheme, key) = authorization?.split_at_checked(SCHEME.len())?;
+    scheme
+        .eq_ignore_ascii_case(SCHEME)
+        .then(|| key.trim_ascii())
+}
+
+pub(super) fn create_invalid_key_error() -> Error {
+    let message = "the API key in the `Authorization` header is not valid";
+    Error::new(ErrorCode::Unauthenticated, message)
 }

@@ -24,7 +24,9 @@ struct RefusalState {
 /// Logs `response` if it denies access to the client at `address`.
 pub(crate) fn log_refusal(response: &Response, is_grpc: bool, address: SocketAddr) {
     let grpc_status = is_grpc.then(|| response.headers().get(Status::GRPC_STATUS));
-    let grpc_code = (grpc_status.flatten()).map(|value| Code::from_bytes(value.as_bytes()));
+    let grpc_code = grpc_status
+        .flatten()
+        .map(|value| Code::from_bytes(value.as_bytes()));
     let cause = match (response.status(), grpc_code) {
         (StatusCode::UNAUTHORIZED, _) | (_, Some(Code::Unauthenticated)) => {
             "its API key is missing or not valid"

@@ -26,12 +26,13 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::connection_table::{ConnectionTable, Registration, get_connection_limit};
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
-use super::pool::set_bulk_connection;
+use super::pool::{ThreadPool, set_bulk_connection};
 use super::shedding::SheddingStream;
 use super::socket::MigratingSocket;
 use super::unsent::{ChargedBody, UnsentFrames};
@@ -41,26 +42,32 @@ use crate::http::encode_error;
 use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::router::{Router, is_grpc_request};
 use crate::security::log_refusal;
-use crate::service::Service;
 
 /// The content type of the record that starts a TLS handshake.
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 /// Bounds each step before a connection's first request, and the wait for each HTTP/1.1 request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a peer's connection waits for a starting node. It exceeds the peer's handshake timeout.
+const PEER_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Half of the usual timeout of a liveness probe.
+const STARTUP_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = (WaitingStreams::MAX_COUNT + 1) * STREAM_WINDOW_BYTES;
-const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
+/// Only a complete frame shows that an upload progresses.
+const MAX_HTTP2_FRAME_BYTES: u32 = 64 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Serves the connections of one listener.
 pub(crate) struct Acceptor {
-    pub service: Arc<Service>,
+    pub pool: Arc<ThreadPool>,
+    /// Cancelled when the server stops taking new requests.
+    pub shutdown: CancellationToken,
     pub router: Router,
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<tokio::sync::watch::Receiver<TlsAcceptor>>,
     /// Present on an index node.
     pub no_log_responder: Option<NoLogResponder>,
     /// Tracks client connections. Closing it refuses new ones; peers are still accepted.
@@ -70,6 +77,8 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     /// Accepts connections until it is cancelled.
     pub(crate) async fn run(self: Arc<Self>, listener: TcpListener) {
+        // A short start refuses no request: its connections wait in the listener's backlog.
+        let _ = timeout(STARTUP_WAIT_TIMEOUT, self.router.wait_for_service()).await;
         let table = ConnectionTable::default();
         loop {
             let limit = get_connection_limit(getrlimit(Resource::Nofile).current);
@@ -114,7 +123,8 @@ impl Acceptor {
             if let Some(responder) = &self.no_log_responder {
                 return responder.answer_connection(Box::new(stream)).await;
             }
-            let log = self.service.node.get_log().map_err(io::Error::other)?;
+            let service = timeout(PEER_WAIT_TIMEOUT, self.router.wait_for_service()).await?;
+            let log = service.node.get_log().map_err(io::Error::other)?;
             let handshake = log.accept_peer_connection(stream.into_std()?).drop_guard();
             handshake.token().cancelled().await;
             return Ok(());
@@ -133,7 +143,7 @@ impl Acceptor {
                 tracing::debug!(%error, "client connection failed");
             }
         });
-        self.service.pool.spawn_connection(connection.boxed());
+        self.pool.spawn_connection(connection.boxed());
         Ok(())
     }
 
@@ -146,7 +156,8 @@ impl Acceptor {
     ) -> io::Result<()> {
         match (&self.tls, is_tls) {
             (Some(tls), true) => {
-                let handshake = self.service.pool.run_handshake(tls.accept(socket));
+                let handshake = tls.borrow().accept(socket);
+                let handshake = self.pool.run_handshake(handshake);
                 let handshake = registration.eviction.run_until_cancelled(handshake);
                 let stream = timeout(IDLE_TIMEOUT, handshake)
                     .await?
@@ -178,10 +189,14 @@ impl Acceptor {
         let waiting_streams = WaitingStreams::default();
         let has_request = AtomicBool::new(false);
         let unsent_frames = Arc::<UnsentFrames>::default();
-        let service = self.service.clone();
+        let acceptor = self.clone();
         let refuse_search = move |authorization: Option<&[u8]>| {
-            service.api_keys.authenticate(authorization).ok()?;
-            (service.check_capacity(OperationKind::Search).err()).map(encode_error)
+            let service = acceptor.router.get_service()?;
+            service.authenticator.find_caller(authorization)?;
+            service
+                .check_capacity(OperationKind::Search)
+                .err()
+                .map(encode_error)
         };
         let stream =
             SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
@@ -205,10 +220,13 @@ impl Acceptor {
                 request.map(|body| Body::new(LingeringBody::new(body)))
             };
             let authorization = request.headers().get(AUTHORIZATION);
-            let account =
-                (self.service.api_keys).find_account(authorization.map(|value| value.as_bytes()));
+            let account = self
+                .router
+                .api_keys
+                .find_account(authorization.map(|value| value.as_bytes()));
             let response = account.run_function(|| {
-                (self.router).route(request, refusal.clone(), &keyless_calls, &waiting_streams)
+                self.router
+                    .route(request, refusal.clone(), &keyless_calls, &waiting_streams)
             });
             let frames = unsent_frames.clone();
             let charge_body = move |body: Body| {
@@ -237,7 +255,7 @@ impl Acceptor {
                     timeout = unsent_frames.wait_for_stall(ResponseCharge::is_memory_low) => {
                         Some(Err(format!("the client left a response unread for {timeout:?}")))
                     }
-                    () = self.service.shutdown.cancelled() => None,
+                    () = self.shutdown.cancelled() => None,
                 }
             };
             // The set polls that future only after its own wake-ups, and not for each request.
@@ -280,6 +298,7 @@ fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
         // The default closes the connection when 20 requests have timed out during a pause.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
+        .max_header_list_size(MAX_HEADER_BYTES as u32)
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);

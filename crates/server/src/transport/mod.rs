@@ -7,8 +7,10 @@ mod linger;
 mod pool;
 mod shedding;
 mod socket;
+mod stall_monitor;
 mod unsent;
 
 pub(crate) use connection::Acceptor;
 pub(crate) use pool::set_bulk_connection;
 pub(crate) use pool::{ThreadPool, ThreadPoolGuard};
+pub(crate) use stall_monitor::monitor_stalls;

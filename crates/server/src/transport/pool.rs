@@ -4,8 +4,8 @@
 //! threads as the load needs. Each I/O thread runs a single-threaded runtime. Connections are spread
 //! evenly over the active threads, and move when that assignment changes. Large payloads
 //! would occupy an I/O thread for long, so they are handled on a work-stealing runtime, the compute pool.
-//! Bulk payloads, which take up to a second, have another at a lower priority. A
-//! connection moves to a thread of that priority while it carries one.
+//! Bulk payloads, which take up to a second, have another, which the scheduler paces. A
+//! connection moves to a paced thread while it carries one.
 //!
 //! TLS handshakes have one thread of their own. Clients open connections when answers are slow, so
 //! handshakes on the I/O threads would slow the answers further.
@@ -19,9 +19,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use tidegate_core::priority::ThreadPriority;
+use tidegate_scheduler::{WorkClass, watch_current_thread, yield_cpu};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
@@ -73,7 +73,7 @@ impl IdleTime {
 /// The I/O threads and the compute pool.
 pub(crate) struct ThreadPool {
     io_threads: Vec<Handle>,
-    compute_handles: Vec<(ThreadPriority, Handle)>,
+    compute_handles: Vec<(WorkClass, Handle)>,
     bulk_io_handle: Handle,
     handshake_handle: Handle,
     active_count: AtomicUsize,
@@ -98,8 +98,14 @@ impl ThreadPool {
             let handle = runtime.handle().clone();
             let (stop_sender, stop_receiver) = oneshot::channel::<()>();
             stop_senders.push(stop_sender);
-            std::thread::Builder::new().name(name).spawn(move || {
-                ThreadPriority::Connections.apply_to_current_thread();
+            let class = match index {
+                Some(BULK_THREAD_INDEX) => WorkClass::Bulk,
+                _ => WorkClass::Interactive,
+            };
+            class.spawn_thread(&name, move || {
+                if index.is_some_and(|index| index < thread_count) {
+                    watch_current_thread();
+                }
                 CURRENT_THREAD_INDEX.set(index);
                 runtime.block_on(stop_receiver).ok();
             })?;
@@ -127,16 +133,15 @@ impl ThreadPool {
             )?);
         }
         let mut compute_handles = Vec::new();
-        for (name, priority) in [
-            ("compute", ThreadPriority::Connections),
-            ("bulk", ThreadPriority::Bulk),
-            ("bulk-idle", ThreadPriority::Idle),
+        for (name, class) in [
+            ("compute", WorkClass::Interactive),
+            ("payload", WorkClass::Bulk),
         ] {
             let mut builder = Builder::new_multi_thread();
             builder.worker_threads(thread_count).thread_name(name);
-            builder.on_thread_start(move || priority.apply_to_current_thread());
+            builder.on_thread_start(move || class.assign_to_current_thread());
             let handle = start_runtime(&mut builder, format!("{name}-owner"), None)?;
-            compute_handles.push((priority, handle));
+            compute_handles.push((class, handle));
         }
         let handshake_handle = start_runtime(
             &mut Builder::new_current_thread(),
@@ -148,7 +153,6 @@ impl ThreadPool {
             "io-bulk".to_owned(),
             Some(BULK_THREAD_INDEX),
         )?;
-        bulk_io_handle.spawn(async { ThreadPriority::Bulk.apply_to_current_thread() });
         let pool = Self {
             io_threads,
             compute_handles,
@@ -173,17 +177,17 @@ impl ThreadPool {
             .assign_connection(connection_number, false, connection);
     }
 
-    /// Starts `future` on the compute pool of `priority`. Dropping the result cancels it.
+    /// Starts `future` on the compute pool of `class`. Dropping the result cancels it.
     pub(crate) fn spawn_compute<F>(
         &self,
-        priority: ThreadPriority,
+        class: WorkClass,
         future: F,
     ) -> impl Future<Output = F::Output> + use<F>
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let pool = self.compute_handles.iter().find(|pool| pool.0 == priority);
-        spawn_cancellable(&pool.expect("the priority has a pool").1, future)
+        let pool = self.compute_handles.iter().find(|pool| pool.0 == class);
+        spawn_cancellable(&pool.expect("the class has a pool").1, future)
     }
 
     /// Runs `handshake` on the handshake thread.
@@ -192,6 +196,15 @@ impl ThreadPool {
         F: Future<Output: Send> + Send + 'static,
     {
         spawn_cancellable(&self.handshake_handle, handshake).await
+    }
+
+    /// Runs a future from `create_future` on each thread that serves connections.
+    pub(super) async fn run_on_io_threads<F>(&self, create_future: impl Fn() -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let runtimes = self.io_threads.iter().chain([&self.bulk_io_handle]);
+        join_all(runtimes.map(|runtime| spawn_cancellable(runtime, create_future()))).await;
     }
 
     /// Returns the number of I/O threads that connections are assigned to.
@@ -233,6 +246,7 @@ impl ThreadPool {
                 IS_BULK_CONNECTION.set(is_bulk);
                 let progress = connection.as_mut().poll(context);
                 is_bulk = IS_BULK_CONNECTION.get();
+                yield_cpu();
                 progress.map(|()| true)
             })
             .await;
@@ -254,7 +268,9 @@ impl ThreadPool {
         *sampled_at += elapsed;
         let utilizations = Vec::from_iter(self.idle_times.iter().map(|idle_time| {
             let idle_duration = idle_time.lock().take_sample(*sampled_at);
-            (elapsed.saturating_sub(idle_duration)).div_duration_f64(elapsed)
+            elapsed
+                .saturating_sub(idle_duration)
+                .div_duration_f64(elapsed)
         }));
         // A client reuses the connection that answered last, so its load drifts to one thread.
         if is_unbalanced(&utilizations[..self.get_active_count()]) {

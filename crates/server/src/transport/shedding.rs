@@ -1,7 +1,7 @@
 //! Refuses the excess searches of an HTTP/1.1 connection before hyper sees them.
 //!
 //! Plain HTTP clients send every request, so under overload most of a node's work is refusals. One
-//! costs half as much here as in a handler. See `journal/read-admission.md`.
+//! costs half as much here as in a handler. See `journal/decisions/serving/read-admission.md`.
 
 use std::io::{self, IoSlice, Write};
 use std::mem::MaybeUninit;

@@ -2,7 +2,7 @@
 //! detects a client that does not read them.
 //!
 //! An HTTP/2 client can withhold flow-control window while its TCP connection stays healthy. Only
-//! closing the connection frees what h2 has buffered. See `journal/interface-review.md`.
+//! closing the connection frees what h2 has buffered. See `journal/decisions/verification/interface-review.md`.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -168,7 +168,8 @@ impl http_body::Body for ChargedBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        (self.account).run_function(|| self.poll_charged_frame(context))
+        self.account
+            .run_function(|| self.poll_charged_frame(context))
     }
 
     fn is_end_stream(&self) -> bool {

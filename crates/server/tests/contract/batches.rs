@@ -77,6 +77,7 @@ async fn each_write_of_a_frame_has_its_own_result() {
                 consistency: Consistency::Strong.into(),
                 ..Default::default()
             }),
+            ..Default::default()
         };
         let rows = client.get(request).await.unwrap().into_inner().rows;
         let expected = result.ok().map(|response| response.commit_timestamp);
@@ -141,7 +142,9 @@ async fn a_stream_reports_the_searches_that_wait_for_the_watermark() {
     let mut search = create_search(&[1.0; 2], written["token"].as_str().unwrap());
     search.get_options_mut().on_lag = OnLag::Wait.into();
     let (sender, mut frames) = open_stream(&node).await;
-    (sender.unbounded_send(create_frame(vec![Some(search.into_body()); 256]))).unwrap();
+    sender
+        .unbounded_send(create_frame(vec![Some(search.into_body()); 256]))
+        .unwrap();
     loop {
         let frame = frames.message().await.unwrap().unwrap();
         assert_eq!(frame.responses, []);

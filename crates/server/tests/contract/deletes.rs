@@ -73,6 +73,10 @@ async fn ambiguous_deletes_are_refused() {
         json!({"$and": [{}, {"$or": [{}]}]}),
         json!({"$or": [{"parity": 1}, {}]}),
         json!({"$not": {"$not": {}}}),
+        json!(null),
+        json!({"parity": {"$nin": []}}),
+        json!({"$not": {"parity": {"$in": []}, "team": "billing"}}),
+        json!({"$or": [{"parity": 1}, {"parity": {"$ne": 1}}]}),
     ] {
         let write = json!({"delete_filter": filter});
         node.post(WRITE, write)
@@ -143,6 +147,7 @@ async fn the_token_of_a_refused_write_covers_the_cause() {
         collection: "notes".into(),
         deletes: vec!["0".into()],
         conditions: Vec::from_iter(is_conditional.then(|| Condition {
+            collection: String::new(),
             id: "0".into(),
             commit_timestamp: 1,
         })),

@@ -1,6 +1,6 @@
 //! The requests that an index node passes on: their cluster, limits and cancellation.
 
-mod relay;
+pub mod relay;
 
 use std::time::Duration;
 
@@ -8,13 +8,13 @@ use futures::FutureExt;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tidegate_client::{Client, ClientOptions, Route};
-use tidegate_core::priority::ThreadPriority;
 use tidegate_core::{SessionToken, Timestamp};
 use tidegate_node::{NodeFaults, NodeRole};
 use tidegate_proto::{
     BuildVersion, CountRequest, DumpRequest, HeartbeatRequest, IndexNodeReport, OnLag, Operation,
     ReadOptions, SearchRequest, WriteRequest,
 };
+use tidegate_scheduler::WorkClass;
 
 use self::relay::{Relay, SILENCE_MARKER};
 use crate::harness::*;
@@ -28,7 +28,9 @@ async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(60), wait).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(60), wait)
+        .await
+        .unwrap();
 }
 
 async fn start_joining_node(seed_url: &str) -> TestNode {
@@ -72,7 +74,8 @@ async fn count_requests(node: &TestNode, operation: &str) -> u64 {
     let response = node.create_request(Method::GET, "/metrics").send().await;
     let metrics = response.unwrap().text().await.unwrap();
     let label = format!("operation=\"{operation}\"");
-    (metrics.lines())
+    metrics
+        .lines()
         .filter(|line| {
             line.starts_with("tidegate_request_duration_seconds_count") && line.contains(&label)
         })
@@ -84,14 +87,18 @@ async fn count_requests(node: &TestNode, operation: &str) -> u64 {
 async fn another_cluster_at_a_log_nodes_address_gets_no_request() {
     let ((relay, log_node), other) = tokio::join!(Relay::start_with_node(), TestNode::start());
     let node = start_index_node(&relay.url).await;
-    (node.post(WRITE, create_upsert(LONG_TIMEOUT_MS)).await).expect_success();
+    node.post(WRITE, create_upsert(LONG_TIMEOUT_MS))
+        .await
+        .expect_success();
     assert!(count_requests(&log_node, "Heartbeat").await > 0);
 
     relay.set_target(&other);
     assert_ne!(node.post(WRITE, create_upsert(1000)).await.status, 200);
     let reply = node.post(GET, json!({"ids": ["a"], "timeout_ms": 200}));
     reply.await.expect_error(503, "NOT_READY", &[]);
-    (node.get(SHARDS).await).expect_error(503, "UNAVAILABLE", &["belongs to cluster"]);
+    node.get(SHARDS)
+        .await
+        .expect_error(503, "UNAVAILABLE", &["belongs to cluster"]);
     let dump = node.connect_unary().dump(DumpRequest::default()).await;
     assert_contains(dump.unwrap_err().message(), &["belongs to cluster"]);
     for operation in ["Heartbeat", "Write", "Get"] {
@@ -108,7 +115,9 @@ async fn admin_request_ends_when_its_log_node_falls_silent() {
     let node = start_index_node(&relay.url).await;
     let reply = node.send(Method::PUT, SHARDS, json!({"placement": SILENCE_MARKER}));
     let reply = tokio::time::timeout(Duration::from_secs(40), reply).await;
-    (reply.unwrap()).expect_error(504, "OUTCOME_UNKNOWN", &["did not answer"]);
+    reply
+        .unwrap()
+        .expect_error(504, "OUTCOME_UNKNOWN", &["did not answer"]);
 }
 
 #[tokio::test]
@@ -153,7 +162,10 @@ async fn writes_follow_the_replacement_of_every_log_node() {
     // The index node creates its clients while the old node is the only member.
     let node = start_index_node(&old_node.url).await;
     let write_and_read = async || {
-        let written = (node.post(WRITE, create_upsert(60_000)).await).expect_success();
+        let written = node
+            .post(WRITE, create_upsert(60_000))
+            .await
+            .expect_success();
         let get = json!({"ids": ["a"], "token": written["token"], "timeout_ms": 60_000});
         let answer = node.post(GET, get).await.expect_success();
         assert_eq!(answer["rows"][0]["id"], "a", "{answer}");
@@ -180,7 +192,10 @@ async fn reports_reach_a_leader_that_no_node_can_call() {
         ..NodeFaults::default()
     };
     follower.server.get_node().set_faults(faults);
-    (leader.send(Method::PUT, SHARDS, json!({"shards": 1})).await).expect_success();
+    leader
+        .send(Method::PUT, SHARDS, json!({"shards": 1}))
+        .await
+        .expect_success();
     let heartbeat = HeartbeatRequest {
         report: Some(IndexNodeReport {
             node_id: "i0".into(),
@@ -207,7 +222,10 @@ async fn reports_reach_a_leader_that_no_node_can_call() {
 async fn a_read_stops_on_the_log_node_when_its_caller_disconnects() {
     let log_node = TestNode::start().await;
     let node = start_index_node(&log_node.url).await;
-    let written = (node.post(WRITE, create_upsert(LONG_TIMEOUT_MS)).await).expect_success();
+    let written = node
+        .post(WRITE, create_upsert(LONG_TIMEOUT_MS))
+        .await
+        .expect_success();
     let token: SessionToken = written["token"].as_str().unwrap().parse().unwrap();
     let timestamp = Timestamp::from_unix_millis(token.get_timestamp().to_unix_millis() + 500_000);
     let token = SessionToken::new(token.get_identity(), timestamp).encode();
@@ -281,16 +299,18 @@ async fn a_json_write_may_exceed_the_request_limit_as_protobuf() {
     let upserts = (0..ROW_COUNT).map(|id| format!(r#"{{"id":"{id}","vector":{vector}}}"#));
     let upserts = Vec::from_iter(upserts).join(",");
     let write = format!(r#"{{"upserts":[{upserts}],"timeout_ms":{LONG_TIMEOUT_MS}}}"#);
-    (node.post("/v1/collections/bits/write", write).await).expect_success();
+    node.post("/v1/collections/bits/write", write)
+        .await
+        .expect_success();
 }
 
 #[tokio::test]
 async fn a_large_request_leaves_no_connection_on_a_thread_of_low_priority() {
     let log_node = TestNode::start().await;
     let node = start_index_node(&log_node.url).await;
-    (log_node
+    log_node
         .send(Method::PUT, SHARDS, json!({"shards": 1}))
-        .await)
+        .await
         .expect_success();
     wait_until(async || log_node.get("/v1/status").await.body["role"] == "log").await;
     let search = SearchRequest {
@@ -303,7 +323,7 @@ async fn a_large_request_leaves_no_connection_on_a_thread_of_low_priority() {
     for (node, request) in [(&node, write.into_body()), (&log_node, search.into_body())] {
         let node = node.server.get_node().clone();
         let thread = std::thread::spawn(move || {
-            ThreadPriority::Bulk.apply_to_current_thread();
+            WorkClass::Bulk.assign_to_current_thread();
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build();

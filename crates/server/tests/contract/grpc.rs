@@ -143,6 +143,7 @@ async fn unary_calls_cover_every_basic_operation() {
         collection: collection.clone(),
         ids: vec!["a".to_owned()],
         options: options.clone(),
+        ..Default::default()
     };
     assert_eq!(
         client.get(request).await.unwrap().get_ref().rows[0].vector,
@@ -350,10 +351,11 @@ async fn the_dump_of_an_absent_collection_returns_a_token_that_covers_its_waterm
     let request = DumpRequest {
         collection: "absent".to_owned(),
         options: create_read_options(&sent_token),
+        ..Default::default()
     };
     let error = expect_error(client.dump(request).await, Code::NotFound);
     let mut expected: SessionToken = sent_token.parse().unwrap();
-    expected.advance(expected.get_identity(), error.watermark.unwrap().0);
+    expected.advance(expected.get_term(), error.watermark.unwrap().0);
     assert_eq!(error.token, Some(expected.encode()));
 }
 

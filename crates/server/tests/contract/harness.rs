@@ -8,7 +8,7 @@ use reqwest::{Certificate, Method, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidegate_client::{Connection, ConnectionOptions, open_channel};
-use tidegate_log::{LogConfig, Member};
+use tidegate_log::Member;
 use tidegate_node::{NodeConfig, NodeRole};
 use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_server::{Server, ServerConfig};
@@ -106,7 +106,7 @@ pub fn create_config(listener: &TcpListener, directory: &TempDir) -> ServerConfi
             seed_urls: Vec::new(),
             thread_count: 2,
             cluster_secret: None,
-            log_retention_bytes: LogConfig::DEFAULT_RETENTION_BYTES,
+            log_retention_bytes: None,
             deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
             forwarding: ConnectionOptions::default(),
         },
@@ -162,7 +162,9 @@ impl TestNode {
     }
 
     pub async fn set_faults(&self, faults: Value) {
-        (self.send(Method::PUT, "/v1/faults", faults).await).expect_success();
+        self.send(Method::PUT, "/v1/faults", faults)
+            .await
+            .expect_success();
     }
 
     pub async fn create_notes(self) -> Self {

@@ -117,8 +117,9 @@ async fn streams_that_wait_for_the_request_budget_leave_window_for_others() {
         let url = format!("{}/tidegate.v1.Tidegate/Multiplex", node.url);
         let request = Request::post(url).header("content-type", "application/grpc");
         let mut client = client.clone().ready().await.unwrap();
-        let (response, mut stream) =
-            (client.send_request(request.body(()).unwrap(), false)).unwrap();
+        let (response, mut stream) = client
+            .send_request(request.body(()).unwrap(), false)
+            .unwrap();
         stream.send_data(vec![0, 2, 0, 0, 0].into(), false).unwrap();
         streams.push(stream);
         responses.push(Box::pin(async {
@@ -146,4 +147,57 @@ async fn streams_that_wait_for_the_request_budget_leave_window_for_others() {
         () = fill_windows => {}
         (status, ..) = select_all(responses) => panic!("a stream ended with {status}"),
     }
+}
+
+#[tokio::test]
+async fn a_slow_upload_outlasts_the_keepalive_and_the_timeout_of_a_bulk_write() {
+    const BYTES_PER_SECOND: f64 = 100_000.0;
+    let node = TestNode::start().await.create_notes().await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [format!("http://{}", listener.local_addr().unwrap())];
+    let options = tidegate_client::ClientOptions {
+        discover_members: false,
+        ..Default::default()
+    };
+    let client = tidegate_client::Client::new(&urls, options).unwrap();
+    let wait_for_reconnection = async {
+        let (mut client_reader, mut client_writer) =
+            listener.accept().await.unwrap().0.into_split();
+        let stream = TcpStream::connect(node.url.trim_start_matches("http://")).await;
+        let (mut node_reader, mut node_writer) = stream.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
+        tokio::spawn(async move {
+            let (mut chunk, mut due_time) = ([0; 4096], tokio::time::Instant::now());
+            while let Ok(length @ 1..) = client_reader.read(&mut chunk).await {
+                node_writer.write_all(&chunk[..length]).await.unwrap();
+                due_time += std::time::Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND);
+                tokio::time::sleep_until(due_time).await;
+            }
+        });
+        listener.accept().await.unwrap();
+    };
+    // The upload takes 12 s. Without input, the keepalive closes a connection after 10 s.
+    let request = tidegate_proto::WriteRequest {
+        collection: "notes".into(),
+        deletes: Vec::from_iter((0..6000).map(|index| format!("{index:0>200}"))),
+        options: Some(tidegate_proto::WriteOptions {
+            timeout_ms: Some(10_000),
+            ..Default::default()
+        }),
+        ..Default::default()
+    };
+    tokio::select! {
+        result = client.write_bulk(request) => drop(result.unwrap()),
+        () = wait_for_reconnection => panic!("the client reconnected during the upload"),
+    }
+}
+
+#[tokio::test]
+async fn metadata_may_be_as_large_as_an_http1_head() {
+    let node = TestNode::start().await;
+    let mut request = tonic::Request::new(tidegate_proto::StatusRequest {});
+    request
+        .metadata_mut()
+        .insert("baggage", "x".repeat(60_000).parse().unwrap());
+    node.connect_unary().status(request).await.unwrap();
 }

@@ -220,7 +220,9 @@ async fn a_cancelled_read_is_not_counted_as_an_error() {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };
-        (tokio::time::timeout(Duration::from_secs(60), wait).await).unwrap();
+        tokio::time::timeout(Duration::from_secs(60), wait)
+            .await
+            .unwrap();
     };
     wait_for_queue_length(1).await;
     drop(search);
@@ -244,12 +246,13 @@ async fn alert_rules_use_only_exported_metrics() {
     let metrics = response.text().await.unwrap();
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
-    // Series without samples are absent until the first error, sampled search, rebuild or shard.
+    // Series without samples are absent until the first error, sampled search, rebuild, shard or peer.
     let lazy_names = [
         "tidegate_request_errors_total",
         "tidegate_index_sampled_recall",
         "tidegate_checksum_rebuild_age_seconds",
         "tidegate_unavailable_shards",
+        "tidegate_peer_round_trip_seconds",
     ];
     for name in words.filter(|word| word.starts_with("tidegate_") && !lazy_names.contains(word)) {
         assert!(metrics.contains(name), "{name}");
@@ -266,6 +269,29 @@ async fn openapi_document_has_no_dangling_reference() {
         let pointer = reference.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer}");
     }
+}
+
+#[tokio::test]
+async fn request_for_another_cluster_is_refused() {
+    let node = TestNode::start().await;
+    let send_write = |cluster_id: &str| {
+        let request = node.create_request(Method::POST, WRITE);
+        let body = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+        Reply::receive(
+            request
+                .header("tidegate-cluster-id", cluster_id)
+                .json(&body),
+        )
+    };
+    let foreign_id = "0123456789abcdef";
+    let reply = send_write(foreign_id).await;
+    reply.expect_error(503, "UNAVAILABLE", &[foreign_id]);
+    let reply = send_write("production").await;
+    reply.expect_invalid(&["tidegate-cluster-id", "production"]);
+    node.assert_no_rows().await;
+    let status = node.get("/v1/status").await.expect_success();
+    let reply = send_write(status["cluster_id"].as_str().unwrap()).await;
+    reply.expect_success();
 }
 
 #[tokio::test]
@@ -399,4 +425,41 @@ async fn rebuild_changes_the_index_kind() {
             .expect_success();
         assert_eq!(get_ids(&found["hits"]), ["0"]);
     }
+}
+
+#[tokio::test]
+async fn metrics_have_the_rows_and_requests_of_each_collection() {
+    let node = TestNode::start().await;
+    let rows = json!([{"id": "a", "vector": [1, 0]}, {"id": "b", "vector": [0, 1]}]);
+    let written = node
+        .post(WRITE, json!({"upserts": rows, "timeout_ms": 60_000}))
+        .await;
+    let read = json!({"token": written.expect_success()["token"], "timeout_ms": 60_000});
+    let fetch_lines = async |path: &str| {
+        let response = node.create_request(Method::GET, path).send().await.unwrap();
+        let text = response.text().await.unwrap();
+        let lines = text
+            .lines()
+            .filter_map(|line| line.strip_prefix("tidegate_collection_"));
+        let mut lines = Vec::from_iter(lines.map(str::to_owned));
+        lines.sort();
+        (lines, text.contains("collection="))
+    };
+    for name in ["notes", "absent", "notes"] {
+        node.post(&format!("/v1/collections/{name}/count"), &read)
+            .await;
+        fetch_lines("/metrics").await;
+    }
+    node.post(SEARCH, json!({"vector": [1, 0], "k": 1})).await;
+    let expected = [
+        r#"requests_total{collection="notes",kind="read"} 2"#,
+        r#"requests_total{collection="notes",kind="search"} 1"#,
+        r#"requests_total{collection="notes",kind="write"} 1"#,
+        r#"rows{collection="notes"} 2.0"#,
+    ];
+    assert_eq!(fetch_lines("/metrics").await.0, expected);
+    assert_eq!(
+        fetch_lines("/metrics?collections=false").await,
+        (Vec::new(), false)
+    );
 }

@@ -71,7 +71,9 @@ async fn id_and_attribute_sizes_are_limited() {
 #[tokio::test]
 async fn id_count_is_limited() {
     let node = TestNode::start().await;
-    let upserts: Vec<_> = (create_ids(10_000).iter().enumerate())
+    let upserts: Vec<_> = create_ids(10_000)
+        .iter()
+        .enumerate()
         .map(|(index, id)| json!({"id": id, "vector": [1, index]}))
         .collect();
     let too_many = json!({"upserts": upserts, "deletes": ["x"]});
@@ -195,7 +197,8 @@ async fn collection_count_is_limited() {
     let node = TestNode::start().await;
     let create_collection = async |number: usize| {
         let settings = json!({"dimension": 2, "metric": "l2", "timeout_ms": 60_000});
-        (node.send(Method::PUT, &format!("/v1/collections/{number}"), settings)).await
+        node.send(Method::PUT, &format!("/v1/collections/{number}"), settings)
+            .await
     };
     // The node starts with one collection.
     let creations = futures::stream::iter(1..10_000).map(&create_collection);
@@ -203,6 +206,8 @@ async fn collection_count_is_limited() {
     replies
         .for_each(async |reply| drop(reply.expect_success()))
         .await;
-    (create_collection(10_000).await).expect_invalid(&["collections", "10000", "10001"]);
+    create_collection(10_000)
+        .await
+        .expect_invalid(&["collections", "10000", "10001"]);
     create_collection(1).await.expect_success();
 }

@@ -1,13 +1,17 @@
 //! The public contract, tested through real HTTP and gRPC connections to a one-replica node.
 
+mod aliases;
 mod batches;
 mod deletes;
+mod float16;
 mod forwarding;
+mod groups;
 mod grpc;
 mod harness;
 mod http2;
 mod http_errors;
 mod http_operations;
+mod keys;
 mod limits;
 mod overload;
 mod own_rows;
@@ -16,3 +20,5 @@ mod readiness;
 mod security;
 mod sharding;
 mod standard_services;
+mod text;
+mod token_lists;

@@ -26,7 +26,10 @@ async fn overload_workers(node: &TestNode) {
     };
     let repeat_search = || async {
         loop {
-            (node.server.get_node().execute(batch.clone().into_body())).await;
+            node.server
+                .get_node()
+                .execute(batch.clone().into_body())
+                .await;
         }
     };
     join_all((0..2000).map(|_| repeat_search())).await;
@@ -47,7 +50,9 @@ async fn searches_are_refused_before_they_are_parsed_and_writes_are_not() {
     let upserts: Vec<_> = (0..10_000)
         .map(|row| json!({"id": row.to_string(), "vector": [1, row]}))
         .collect();
-    (node.post(WRITE, json!({"upserts": upserts})).await).expect_success();
+    node.post(WRITE, json!({"upserts": upserts}))
+        .await
+        .expect_success();
 
     let check_refusals = async {
         let refusal = repeat_malformed_search(&node, 429).await;
@@ -62,7 +67,9 @@ async fn searches_are_refused_before_they_are_parsed_and_writes_are_not() {
             .as_str()
             != "OVERLOADED"
         {}
-        (node.post(WRITE, json!({"deletes": ["0"]})).await).expect_success();
+        node.post(WRITE, json!({"deletes": ["0"]}))
+            .await
+            .expect_success();
     };
     tokio::select! {
         () = overload_workers(&node) => unreachable!("the searches repeat forever"),

@@ -16,7 +16,9 @@ async fn attribute_updates_displace_no_upserted_row() {
     let create_row = |id: &str| json!({"id": id, "vector": [1, 0]});
     let ids = Vec::from_iter((0..16).map(|index| format!("ticket-{index}")));
     let upserts = Vec::from_iter(ids.iter().map(|id| create_row(id)));
-    (node.post(WRITE, json!({"upserts": upserts})).await).expect_success();
+    node.post(WRITE, json!({"upserts": upserts}))
+        .await
+        .expect_success();
 
     let write = json!({"upserts": [create_row("note")]});
     let token = &node.post(WRITE, write).await.expect_success()["token"];

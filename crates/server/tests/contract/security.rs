@@ -19,7 +19,7 @@ use crate::harness::*;
 
 const READ_KEY: &str = "read-key-for-the-tests";
 const WRITE_KEY: &str = "write-key-for-the-tests";
-const ADMIN_KEY: &str = "admin-key-for-the-tests";
+pub const ADMIN_KEY: &str = "admin-key-for-the-tests";
 
 fn set_keys(config: &mut ServerConfig) {
     config.credentials.api_keys = ApiKeys {
@@ -27,6 +27,11 @@ fn set_keys(config: &mut ServerConfig) {
         write: vec![WRITE_KEY.parse().unwrap()],
         admin: vec![ADMIN_KEY.parse().unwrap()],
     };
+}
+
+pub fn set_credentials(config: &mut ServerConfig) {
+    set_keys(config);
+    set_cluster_secret(config);
 }
 
 fn set_cluster_secret(config: &mut ServerConfig) {
@@ -50,10 +55,6 @@ async fn every_documented_operation_requires_its_role() {
 
 #[tokio::test]
 async fn an_index_node_does_not_lend_its_own_key_to_a_caller() {
-    let set_credentials = |config: &mut ServerConfig| {
-        set_keys(config);
-        set_cluster_secret(config);
-    };
     let log_node = TestNode::start_with(set_credentials).await;
     log_node.wait_until_ready().await;
     let index_node = TestNode::start_with(|config| {
@@ -106,7 +107,7 @@ async fn check_http_roles(node: &TestNode) {
             for (key, refusal) in [
                 ("", Some(401)),
                 ("not-one-of-the-test-keys", Some(401)),
-                (READ_KEY, (!is_read).then_some(403)),
+                (READ_KEY, (!is_read || path == "/v1/keys").then_some(403)),
                 (WRITE_KEY, is_admin.then_some(403)),
                 (ADMIN_KEY, None),
             ] {

@@ -21,14 +21,14 @@ const SHARDS: &str = "/v1/cluster/shards";
 const BATCH_SEARCH: &str = "/v1/collections/notes/search/batch";
 const ROW_COUNT: usize = 300;
 
-struct ShardedCluster {
+pub struct ShardedCluster {
     log_node: TestNode,
     index_nodes: Vec<TestNode>,
 }
 
 impl ShardedCluster {
     /// Starts a cluster with the collection `notes`, in which each index node hosts one shard.
-    async fn start(shard_count: u32, index_node_count: u32) -> Self {
+    pub async fn start(shard_count: u32, index_node_count: u32) -> Self {
         Self::start_with_log_node(TestNode::start().await, shard_count, index_node_count).await
     }
 
@@ -38,7 +38,10 @@ impl ShardedCluster {
         index_node_count: u32,
     ) -> Self {
         let settings = json!({"shards": shard_count});
-        (log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+        log_node
+            .send(Method::PUT, SHARDS, settings)
+            .await
+            .expect_success();
         let start_index_node = |number| {
             let seed_url = log_node.url.clone();
             TestNode::start_with(move |config| {
@@ -66,11 +69,13 @@ impl ShardedCluster {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        (tokio::time::timeout(Duration::from_secs(120), wait).await).unwrap();
+        tokio::time::timeout(Duration::from_secs(120), wait)
+            .await
+            .unwrap();
         join_all(self.index_nodes.iter().map(TestNode::wait_until_ready)).await;
     }
 
-    fn list_nodes(&self) -> impl Iterator<Item = &TestNode> {
+    pub fn list_nodes(&self) -> impl Iterator<Item = &TestNode> {
         self.index_nodes.iter().chain([&self.log_node])
     }
 }
@@ -105,6 +110,41 @@ fn remove_timestamps(value: &mut Value) {
         }
         _ => {}
     }
+}
+
+#[tokio::test]
+async fn an_own_row_wins_ties_with_and_without_shards() {
+    let (cluster, unsharded) = tokio::join!(ShardedCluster::start(2, 2), TestNode::start());
+    let sharded_nodes = Vec::from_iter(cluster.list_nodes());
+    let mut misses = Vec::new();
+    for (is_sharded, nodes) in [(true, sharded_nodes), (false, vec![&unsharded])] {
+        // The two nearer rows displace tied ones, and the own row has the last id and slot.
+        let create_row = |index: usize| {
+            let vector = if index < 30 { [1, 1] } else { [1, 0] };
+            json!({"id": format!("row-{index}"), "vector": vector, "attributes": {"is_open": true}})
+        };
+        let write = json!({"upserts": Vec::from_iter((0..32).map(create_row))});
+        nodes[0].post(WRITE, write).await.expect_success();
+        let own_row = json!({"id": "ticket", "vector": [1, 1], "attributes": {"is_open": true}});
+        let reply = nodes[0].post(WRITE, json!({"upserts": [own_row]})).await;
+        let token = &reply.expect_success()["token"];
+        let searches = [
+            json!({"vector": [1, 0], "k": 3}),
+            json!({"vector": [1, 0], "k": 10}),
+            json!({"vector": [1, 0], "k": 10, "exact": true}),
+            json!({"vector": [1, 0], "k": 10, "filter": {"is_open": true}}),
+            json!({"id": "row-0", "k": 1}),
+        ];
+        for node in nodes {
+            for search in &searches {
+                let reply = node.post(SEARCH, add_token(search.clone(), token)).await;
+                if !get_ids(&reply.expect_success()["hits"]).contains(&"ticket") {
+                    misses.push(format!("is_sharded: {is_sharded}, search: {search}"));
+                }
+            }
+        }
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
 }
 
 #[tokio::test]
@@ -155,7 +195,9 @@ async fn every_node_answers_like_a_cluster_without_shards() {
         ),
     ];
     for (path, body) in requests {
-        let mut expected = (reference.post(path, add_token(body.clone(), &reference_token))).await;
+        let mut expected = reference
+            .post(path, add_token(body.clone(), &reference_token))
+            .await;
         remove_timestamps(&mut expected.body);
         for node in cluster.list_nodes() {
             let mut actual = node.post(path, add_token(body.clone(), &token)).await;
@@ -180,7 +222,9 @@ async fn a_lagging_or_stopped_copy_is_replaced_and_a_missing_shard_is_an_error()
     let mut cluster = ShardedCluster::start(2, 4).await;
     let get_shard = |node: &TestNode| node.server.get_node().get_status().shards[0].shard;
     cluster.index_nodes.sort_by_key(get_shard);
-    (cluster.index_nodes[3].set_faults(json!({"index_delay_ms": 600_000}))).await;
+    cluster.index_nodes[3]
+        .set_faults(json!({"index_delay_ms": 600_000}))
+        .await;
     let token = write_rows(&cluster.log_node, 2).await;
     let query = add_token(json!({"vector": [1, 0], "k": 1000}), &token);
     cluster.index_nodes.remove(0).server.shutdown().await;
@@ -194,7 +238,10 @@ async fn a_lagging_or_stopped_copy_is_replaced_and_a_missing_shard_is_an_error()
     let node = &cluster.index_nodes[2];
     node.set_faults(json!({"index_delay_ms": 600_000, "blocked_outbound": [current_copy]}))
         .await;
-    let error = (node.post(SEARCH, query).await).expect_error(503, "NOT_READY", &[]);
+    let error = node
+        .post(SEARCH, query)
+        .await
+        .expect_error(503, "NOT_READY", &[]);
     assert!(error["watermark"].is_string() && error["retry_after_ms"].is_number());
 }
 
@@ -203,7 +250,11 @@ async fn a_session_finds_its_own_write_under_placement_by_neighborhood() {
     let cluster = ShardedCluster::start(3, 3).await;
     write_rows(&cluster.log_node, 4).await;
     let settings = json!({"placement": "neighborhood"});
-    (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+    cluster
+        .log_node
+        .send(Method::PUT, SHARDS, settings)
+        .await
+        .expect_success();
     cluster.wait_until_settled().await;
     for (step, node) in (0..60).zip(cluster.index_nodes.iter().cycle()) {
         let vector = [(step as f32).cos(), (step as f32).sin()];
@@ -225,7 +276,11 @@ async fn only_the_writers_of_its_collection_are_delayed_while_a_shard_cannot_kee
     const OTHER: &str = "/v1/collections/other";
     let cluster = ShardedCluster::start(2, 2).await;
     let settings = json!({"dimension": 1, "metric": "l2"});
-    (cluster.log_node.send(Method::PUT, OTHER, settings).await).expect_success();
+    cluster
+        .log_node
+        .send(Method::PUT, OTHER, settings)
+        .await
+        .expect_success();
     let node = &cluster.index_nodes[0];
     node.set_faults(json!({"index_delay_ms": 600_000})).await;
     let mut next_id = 0..;
@@ -234,10 +289,10 @@ async fn only_the_writers_of_its_collection_are_delayed_while_a_shard_cannot_kee
         let upserts: Vec<_> = ids
             .map(|id| json!({"id": id.to_string(), "vector": [1, id]}))
             .collect();
-        (cluster
+        cluster
             .log_node
-            .post(WRITE, json!({"upserts": upserts, "timeout_ms": 1000})))
-        .await
+            .post(WRITE, json!({"upserts": upserts, "timeout_ms": 1000}))
+            .await
     };
     let wait = async {
         while write().await.status != 429 {
@@ -245,11 +300,17 @@ async fn only_the_writers_of_its_collection_are_delayed_while_a_shard_cannot_kee
         }
         let other_write = json!({"upserts": [{"id": "a", "vector": [1]}], "timeout_ms": 30_000});
         let path = format!("{OTHER}/write");
-        (cluster.log_node.post(&path, other_write).await).expect_success();
+        cluster
+            .log_node
+            .post(&path, other_write)
+            .await
+            .expect_success();
         node.set_faults(json!({})).await;
         while write().await.status != 200 {}
     };
-    (tokio::time::timeout(Duration::from_secs(120), wait).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(120), wait)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -274,14 +335,20 @@ async fn an_index_backlog_leaves_a_node_ready_only_while_the_other_copies_have_i
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(120), check_readiness).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(120), check_readiness)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
 async fn writes_continue_while_the_only_copy_of_a_shard_is_rebuilt() {
     let mut cluster = ShardedCluster::start(1, 2).await;
     let settings = json!({"copies": 1});
-    (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+    cluster
+        .log_node
+        .send(Method::PUT, SHARDS, settings)
+        .await
+        .expect_success();
     let create_row = |id: u32| json!({"id": id.to_string(), "vector": [1, id]});
     let write = json!({"upserts": Vec::from_iter((0..3000).map(create_row)), "timeout_ms": 30_000});
     cluster.log_node.post(WRITE, write).await.expect_success();
@@ -304,7 +371,9 @@ async fn writes_continue_while_the_only_copy_of_a_shard_is_rebuilt() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(120), rebuild).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(120), rebuild)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -315,7 +384,11 @@ async fn the_client_sends_equal_queries_to_the_node_of_their_shard_in_each_layou
     let session = client.unwrap().create_session();
     for shard_count in [3, 2] {
         let settings = json!({"shards": shard_count, "copies": 1, "placement": "neighborhood"});
-        (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+        cluster
+            .log_node
+            .send(Method::PUT, SHARDS, settings)
+            .await
+            .expect_success();
         cluster.wait_until_settled().await;
         let log_node = cluster.log_node.server.get_node().get_log_node().unwrap();
         let state = log_node.get_topology().get_map();
@@ -338,7 +411,9 @@ async fn the_client_sends_equal_queries_to_the_node_of_their_shard_in_each_layou
                 }
             }
         };
-        (tokio::time::timeout(Duration::from_secs(120), search).await).unwrap();
+        tokio::time::timeout(Duration::from_secs(120), search)
+            .await
+            .unwrap();
         for vector in [vec![1.0], vec![f32::NAN, 1.0], vec![0.0; 2]] {
             let error = session.search("notes", vector, 3).await.unwrap_err();
             assert_eq!(error.code, ErrorCode::InvalidArgument);
@@ -365,14 +440,13 @@ async fn searches_are_snapshots_while_rows_and_the_layout_change() {
     let change_layout = async {
         // An index node passes the request on.
         let node = &cluster.index_nodes[1];
-        (node
-            .send(
-                Method::PUT,
-                SHARDS,
-                json!({"shards": 3, "placement": "neighborhood"}),
-            )
-            .await)
-            .expect_success();
+        node.send(
+            Method::PUT,
+            SHARDS,
+            json!({"shards": 3, "placement": "neighborhood"}),
+        )
+        .await
+        .expect_success();
         cluster.wait_until_settled().await;
         let shards = node.get(SHARDS).await.expect_success();
         assert_eq!(shards["active"]["shard_count"], 3);
@@ -451,7 +525,9 @@ async fn an_index_node_reports_its_shards_and_passes_on_dumps_and_collections() 
     assert_eq!(header.collections[0].row_count, ROW_COUNT as u64);
 
     let query = json!({"vector": [1, 0], "k": 1});
-    (node.post(SEARCH, add_token(query.clone(), &token)).await).expect_success();
+    node.post(SEARCH, add_token(query.clone(), &token))
+        .await
+        .expect_success();
     let deleted = node.send(Method::DELETE, NOTES, "").await.expect_success();
     let reply = node.post(SEARCH, add_token(query, &deleted["token"])).await;
     let error = reply.expect_error(404, "NOT_FOUND", &["notes"]);
@@ -530,7 +606,11 @@ async fn an_index_node_deletes_only_its_own_outdated_directories() {
         index_nodes: vec![index_node],
     };
     let settings = json!({"shards": 1});
-    (cluster.log_node.send(Method::PUT, SHARDS, settings).await).expect_success();
+    cluster
+        .log_node
+        .send(Method::PUT, SHARDS, settings)
+        .await
+        .expect_success();
     cluster.wait_until_settled().await;
     let existence = ["1-0", "2026-01", "notes"].map(|name| directory.join(name).exists());
     assert_eq!(existence, [false, true, true]);
@@ -540,7 +620,10 @@ async fn an_index_node_deletes_only_its_own_outdated_directories() {
 async fn a_write_without_request_id_does_not_depend_on_the_clock_of_an_index_node() {
     let log_node = TestNode::start_with(|config| config.is_fault_injection_enabled = true).await;
     let faults = json!({"clock_offset_ms": 600_000});
-    (log_node.send(Method::PUT, "/v1/faults", faults).await).expect_success();
+    log_node
+        .send(Method::PUT, "/v1/faults", faults)
+        .await
+        .expect_success();
     let cluster = ShardedCluster::start_with_log_node(log_node, 1, 1).await;
     let reply = cluster.index_nodes[0]
         .send(

@@ -29,7 +29,10 @@ async fn a_large_message_is_refused() {
     let node = start_node().await;
     let service = "x".repeat(2000);
     let mut health = HealthClient::new(node.open_channel());
-    let status = (health.check(HealthCheckRequest { service }).await).unwrap_err();
+    let status = health
+        .check(HealthCheckRequest { service })
+        .await
+        .unwrap_err();
     assert_eq!(status.code(), Code::InvalidArgument);
     assert_contains(status.message(), &["1024 bytes"]);
 
@@ -53,7 +56,9 @@ async fn a_connection_has_16_health_calls_without_a_key() {
 
     let mut request = Request::new(HealthCheckRequest::default());
     let authorization = format!("Bearer {API_KEY}").parse().unwrap();
-    (request.metadata_mut()).insert("authorization", authorization);
+    request
+        .metadata_mut()
+        .insert("authorization", authorization);
     health.watch(request).await.unwrap();
     let mut probe = HealthClient::new(node.open_channel());
     probe.check(HealthCheckRequest::default()).await.unwrap();

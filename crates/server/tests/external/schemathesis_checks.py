@@ -13,14 +13,19 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"^REQUEST_EXPIRED: ",
             r"but the collection has dimension",
             r"is a zero vector",
+            r"has no text_attributes|a search with text takes no score_threshold",
+            r"(text_attributes\[\d+\]|text\.query) size in bytes must be",
             r"a second time in one write",
             r"number of ids \(upserts plus deletes",
             r"length in bytes must be",
             r"magnitude of at most 1e17|number out of range",
             r"expected a decimal timestamp",
             r"vector and id are both set|vector dimension must be",
-            r"^INVALID_ARGUMENT: (searches\[\d+\]\.)?(delete_|delete_if\.)?filter\b",
+            r"^INVALID_ARGUMENT: (searches\[\d+\](\.|: ))?(delete_|delete_if\.)?filter\b",
             r"^INVALID_ARGUMENT: cursor\b",
+            r"group_size \d+ needs group_by|k times group_size must be",
+            r"role .admin. takes no collections and no scope",
+            r"scope must map at least one attribute name",
         ]
     )
 )

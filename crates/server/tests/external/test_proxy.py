@@ -1,4 +1,4 @@
-"""Runs the nginx configuration of docs/deployment.md, without TLS, in front of mock nodes."""
+"""Runs the nginx configuration of the deployment guide, without TLS, in front of mock nodes."""
 
 import http.client
 import re
@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-MANUAL_PATH = Path(__file__).parents[4] / "docs" / "deployment.md"
+MANUAL_PATH = Path(__file__).parents[4] / "docs/guides/deployment.md"
 
 
 def create_config(directory: Path, proxy_port: int, node_port: int) -> str:

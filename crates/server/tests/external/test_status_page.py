@@ -80,10 +80,34 @@ def test_page_shows_catch_up_progress(start_cluster, page):
     url = start_cluster(1)[0]["url"]
     progress = {"phase": "indexing", "completed": 750, "total": 3000, "remaining_ms": 12_000}
     status = requests.get(f"{url}/v1/status").json() | {"catch_up": progress}
-    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.route("**/v1/status?*", lambda route: route.fulfill(json=status))
     page.goto(url)
     expect(page.locator("#catch-up-text")).to_have_text("indexing: 750 of 3,000 rows, 12.0 s left")
     save_screenshot(page, "catch-up")
+
+
+def test_page_fetches_one_page_of_indexes(start_cluster, page):
+    url = start_cluster(1)[0]["url"]
+    names = [f"collection-{number:02}" for number in range(60)]
+    for name in names:
+        requests.put(f"{url}/v1/collections/{name}", json=SETTINGS).raise_for_status()
+    paths = set()
+    page.on("request", lambda request: paths.add(request.url.removeprefix(url)))
+    page.goto(url)
+    expect(page.locator("#page-range")).to_have_text("1 to 100 of 120")
+    expect(page.locator("#traffic dd").first).to_be_visible()
+    for path in list(paths):
+        assert names[-1] not in requests.get(url + path).text, path
+
+    page.get_by_role("button", name="Next").click()
+    expect(page.locator("#page-range")).to_have_text("101 to 120 of 120")
+    expect(page.locator("#indexes")).to_contain_text(names[-1])
+    expect(page.get_by_role("button", name="Next")).to_be_disabled()
+    save_screenshot(page, "pages")
+    for name in names[40:]:
+        requests.delete(f"{url}/v1/collections/{name}").raise_for_status()
+    expect(page.locator("#indexes tr")).to_have_count(80)
+    expect(page.locator("#pages")).to_be_hidden()
 
 
 def test_page_asks_for_an_api_key(start_cluster, page):

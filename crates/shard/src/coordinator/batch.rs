@@ -6,10 +6,10 @@ use futures::{StreamExt, stream};
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, ErrorCode};
 use tidegate_proto::Hit;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::SearchError;
 use super::attempt::Attempt;
+use super::{RETRY_AFTER_MS, SearchError};
 
 /// The searches of a batch that run at once request at most about this many hits from each shard.
 const MAX_CONCURRENT_HITS: usize = 16_384;
@@ -17,6 +17,9 @@ const MAX_CONCURRENT_HITS: usize = 16_384;
 const MAX_CONCURRENT_EXACT_SEARCHES: usize = 8;
 /// A node gets one subquery of a search for each shard that it hosts.
 const MAX_SUBQUERIES_PER_NODE: usize = 256;
+/// The searches that all bulk batches of a coordinator run at once. Shards pace them, and each one that
+/// waits there costs the coordinator timers and pings.
+pub(super) const MAX_BULK_SEARCHES: usize = 2 * MAX_SUBQUERIES_PER_NODE;
 
 impl Attempt<'_> {
     /// The batch itself may be the load that a node sheds, so it continues with half the concurrency.
@@ -44,6 +47,19 @@ impl Attempt<'_> {
         Ok(results)
     }
 
+    async fn run_admitted_search(&self, search_index: usize) -> Result<Vec<Hit>, SearchError> {
+        let _permit = tokio::select! {
+            biased;
+            permit = self.coordinator.bulk_permits.acquire_many(self.batch.is_bulk.into()) => permit,
+            () = sleep_until(self.batch.deadline), if self.batch.is_deadline_strict => {
+                let message = "the batch waited behind other batches for its whole timeout_ms";
+                let error = Error::overloaded(message, rand::random_range(RETRY_AFTER_MS));
+                return Err(SearchError { search_index, error });
+            }
+        };
+        self.run_search_at(search_index, None).await
+    }
+
     /// Runs the searches that `results` lacks, until one fails.
     async fn append_results(
         &self,
@@ -53,7 +69,7 @@ impl Attempt<'_> {
         let count_bytes = |hit: &Hit| hit.id.len() + hit.attributes.len();
         let mut byte_count: usize = results.iter().flatten().map(count_bytes).sum();
         let indexes = results.len()..self.batch.searches.len();
-        let mut pending = stream::iter(indexes.map(|index| self.run_search_at(index, None)))
+        let mut pending = stream::iter(indexes.map(|index| self.run_admitted_search(index)))
             .buffered(concurrency);
         while let Some(hits) = pending.next().await {
             let hits = hits?;

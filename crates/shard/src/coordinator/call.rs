@@ -5,17 +5,18 @@
 //! | Connection lost or refused | The next node | No |
 //! | `NOT_READY` | The next node, in another replica if possible, up to a limit | No |
 //! | `OVERLOADED` | The next node, up to a limit | Yes |
-//! | No answer to a cheap search | Hedge on the next node, unless that is slow too | Yes |
+//! | No answer to an interactive search | Hedge on the next node, unless that is slow too | Yes |
 //! | No answer to a costly search | Ping, and hedge if that is unanswered too | Yes |
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tidegate_core::retry::{self, Attempts};
-use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_core::{Error, ErrorCode, Result, SessionToken};
 use tidegate_proto::{PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep_until};
 
@@ -91,7 +92,21 @@ impl Attempt<'_> {
             refusal_count: 0,
             failure: None,
         };
-        call.run().await
+        let mut answer = call.run().await;
+        self.term
+            .fetch_max(take_answer_term(&mut answer), Ordering::Relaxed);
+        answer
+    }
+}
+
+/// Returns the term of `answer`. Removes the token of an error, which only carries that term.
+fn take_answer_term(answer: &mut Result<PartialResult>) -> u32 {
+    match answer {
+        Ok(result) => result.term,
+        Err(error) => {
+            let token = error.token.take().and_then(|text| text.parse().ok());
+            token.map_or(0, |token: SessionToken| token.get_term().term)
+        }
     }
 }
 
@@ -136,7 +151,7 @@ impl<'a> Call<'a> {
         Err(self.into_error())
     }
 
-    fn is_cheap(&self) -> bool {
+    fn is_interactive(&self) -> bool {
         self.target == SubqueryTarget::OwnRows || self.query.is_throttled
     }
 
@@ -148,7 +163,10 @@ impl<'a> Call<'a> {
             SubqueryTarget::Shard(_) => state.metrics.shard_requests += 1,
             SubqueryTarget::OwnRows => state.metrics.row_requests += 1,
         }
-        (state.retry_policy.get_hedge_delay()).max(self.attempt.wait + REFUSAL_TRANSIT_TIME)
+        state
+            .retry_policy
+            .get_hedge_delay()
+            .max(self.attempt.wait + REFUSAL_TRANSIT_TIME)
     }
 
     fn send_hedge(&mut self, hedge_delay: Duration, now: Instant) {
@@ -156,7 +174,8 @@ impl<'a> Call<'a> {
         let candidate = index.map(|index| &*self.candidates[index]);
         let try_admit = || state.lock().retry_policy.try_admit_attempt(now.into_std());
         let target =
-            (self.pending).select_hedge_target(candidate, hedge_delay, now.into_std(), try_admit);
+            self.pending
+                .select_hedge_target(candidate, hedge_delay, now.into_std(), try_admit);
         if let Some(index) = target.and(index) {
             state.lock().metrics.hedges += 1;
             self.send_to(index, now);
@@ -171,10 +190,11 @@ impl<'a> Call<'a> {
         started_at: Instant,
         now: Instant,
     ) {
-        (self.pending).record_latencies(Some(answered), hedge_delay, now.into_std());
+        self.pending
+            .record_latencies(Some(answered), hedge_delay, now.into_std());
         let (peer, first_peer) = (answered.target, &*self.candidates[self.tried[0]]);
         let is_first = std::ptr::eq(peer, first_peer);
-        if self.is_cheap() && (is_first || !self.pending.is_empty()) {
+        if self.is_interactive() && (is_first || !self.pending.is_empty()) {
             let mut state = self.attempt.coordinator.state.lock();
             state.retry_policy.record_latency(now - started_at);
         }
@@ -246,7 +266,11 @@ impl<'a> Call<'a> {
             (self.attempt.usual_watermark..self.attempt.watermark).contains(&watermark.0)
         });
         let oldest = self.attempt.usual_watermark.saturating_sub(MAX_LAG);
-        if !is_overloaded && (error.watermark).is_none_or(|watermark| !watermark.covers(oldest)) {
+        if !is_overloaded
+            && error
+                .watermark
+                .is_none_or(|watermark| !watermark.covers(oldest))
+        {
             peer.mark_failed();
         } else if !is_overloaded && !is_current {
             peer.suspect();
@@ -259,7 +283,11 @@ impl<'a> Call<'a> {
                 .extend(copy.map(|(_, &replica)| replica));
         }
         let rank = |error: &Error| (error.code == ErrorCode::Overloaded, error.watermark);
-        if (self.failure.as_ref()).is_none_or(|(_, earlier)| rank(&error) > rank(earlier)) {
+        if self
+            .failure
+            .as_ref()
+            .is_none_or(|(_, earlier)| rank(&error) > rank(earlier))
+        {
             self.failure = Some((peer, error));
         }
         let state = &self.attempt.coordinator.state;
@@ -269,7 +297,7 @@ impl<'a> Call<'a> {
                 && (self.target == SubqueryTarget::OwnRows
                     || self.select_other_replica(now).is_some());
         let has_sent = may_continue
-            && (!is_overloaded || (state.lock().retry_policy).try_admit_attempt(now.into_std()))
+            && (!is_overloaded || state.lock().retry_policy.try_admit_attempt(now.into_std()))
             && self.send_request(now);
         state.lock().metrics.failovers += u64::from(has_sent);
         has_sent
@@ -278,7 +306,7 @@ impl<'a> Call<'a> {
     /// Pings the nodes that have not answered, and hedges if that is justified.
     fn handle_delay(&mut self, pinged_at: Option<Instant>, hedge_delay: Duration, now: Instant) {
         let should_hedge =
-            self.is_cheap() || pinged_at.is_some_and(|time| self.are_unanswered_since(time));
+            self.is_interactive() || pinged_at.is_some_and(|time| self.are_unanswered_since(time));
         for peer in self.pending.iter_targets() {
             peer.link.send_ping();
             if should_hedge {
@@ -299,13 +327,21 @@ impl<'a> Call<'a> {
     }
 
     fn are_unanswered_since(&self, time: Instant) -> bool {
-        (self.pending.iter_targets()).all(|peer| !peer.has_answered_since(time))
+        self.pending
+            .iter_targets()
+            .all(|peer| !peer.has_answered_since(time))
     }
 
     /// A node enforces the timeouts of waiting itself. So one that still answers pings after the
     /// deadline is executing the search, which a single node would finish too.
     fn has_expired(&self, started_at: Instant, now: Instant) -> bool {
-        let interval = (self.attempt.coordinator.state.lock().retry_policy).get_hedge_delay();
+        let interval = self
+            .attempt
+            .coordinator
+            .state
+            .lock()
+            .retry_policy
+            .get_hedge_delay();
         let response_timeout = FINAL_RESPONSE_TIMEOUT.max(2 * interval.max(self.attempt.wait));
         now >= self
             .attempt

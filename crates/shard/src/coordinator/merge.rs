@@ -1,62 +1,84 @@
-//! Merges the hits of shards into the best `k`.
+//! Feeds the hits of shards and log nodes to a [`Collector`].
 
-use std::cmp::Ordering;
-use std::collections::HashSet;
-
-use tidegate_core::Metric;
+use tidegate_core::RowKey;
+use tidegate_index::collector::{Collector, Rank, ScoreScale};
 use tidegate_proto::Hit;
 
-/// The best hits so far, best first, each with the first shard that returned it. With overlap, several
-/// shards can return the same version of a row.
+/// The best hits so far, each with the first shard that returned it. With overlap, several shards can
+/// return the same version of a row.
 pub(super) struct MergedHits {
-    metric: Metric,
+    pub scale: ScoreScale,
     k: usize,
-    hits: Vec<(Hit, u32)>,
-}
-
-/// Orders ties by id, as a single node does.
-fn compare_hits(metric: Metric, left: &Hit, right: &Hit) -> Ordering {
-    let by_score = match metric {
-        Metric::L2 => left.score.total_cmp(&right.score),
-        Metric::Cosine | Metric::Dot => right.score.total_cmp(&left.score),
-    };
-    by_score.then_with(|| left.id.cmp(&right.id))
+    /// The only hits so far, and their shard. They are in order, so they skip the collector.
+    only_part: Option<(Vec<Hit>, Option<u32>)>,
+    collector: Collector<String, (Hit, Option<u32>)>,
 }
 
 impl MergedHits {
-    pub fn new(metric: Metric, k: usize) -> Self {
-        let hits = Vec::new();
-        Self { metric, k, hits }
+    pub fn new(scale: impl Into<ScoreScale>, k: usize) -> Self {
+        Self {
+            scale: scale.into(),
+            k,
+            only_part: None,
+            collector: Collector::new(k),
+        }
     }
 
-    pub fn add_shard_hits(&mut self, results: impl Iterator<Item = (u32, Vec<Hit>)>) {
-        for (shard, mut hits) in results.filter(|(_, hits)| !hits.is_empty()) {
-            let known_ids: HashSet<_> = self.hits.iter().map(|(hit, _)| &hit.id).collect();
-            hits.retain(|hit| !known_ids.contains(&hit.id));
-            self.hits.extend(hits.into_iter().map(|hit| (hit, shard)));
-            (self.hits).sort_by(|(left, _), (right, _)| compare_hits(self.metric, left, right));
-            self.hits.truncate(self.k);
+    /// Adds up to `k` sorted `hits`, which come from `shard` or else from a log node. `own_rows` are the rows that the
+    /// session's token names.
+    pub fn add_hits(&mut self, hits: Vec<Hit>, shard: Option<u32>, own_rows: &[RowKey]) {
+        if hits.is_empty() {
+            return;
+        }
+        if let Some((first_hits, first_shard)) = self.only_part.take() {
+            self.collector.reserve_capacity();
+            self.collect_hits(first_hits, first_shard, own_rows);
+        } else if self.collector.as_slice().is_empty() {
+            self.only_part = Some((hits, shard));
+            return;
+        }
+        self.collect_hits(hits, shard, own_rows);
+    }
+
+    fn collect_hits(&mut self, hits: Vec<Hit>, shard: Option<u32>, own_rows: &[RowKey]) {
+        for mut hit in hits {
+            let distance = self.scale.to_distance(hit.score);
+            let rank = if !own_rows.is_empty() && own_rows.contains(&RowKey::from_id(&hit.id)) {
+                Rank::for_own_row(self.scale, distance)
+            } else {
+                Rank::new(distance)
+            };
+            let id = std::mem::take(&mut hit.id);
+            self.collector.insert(rank, id, (hit, shard));
         }
     }
 
     pub fn get_kth_score(&self) -> Option<f32> {
-        self.hits.get(self.k - 1).map(|(hit, _)| hit.score)
+        match &self.only_part {
+            Some((hits, _)) => hits.get(self.k - 1).map(|hit| hit.score),
+            None => self.collector.get_last().map(|last| last.item.0.score),
+        }
     }
 
     pub fn list_shards(&self) -> impl Iterator<Item = u32> {
-        self.hits.iter().map(|&(_, shard)| shard)
+        let only_shards = self
+            .only_part
+            .iter()
+            .flat_map(|(hits, shard)| std::iter::repeat_n(*shard, hits.len()));
+        let merged_shards = self.collector.as_slice().iter().map(|hit| hit.item.1);
+        only_shards.chain(merged_shards).flatten()
     }
 
-    /// Returns the best of the shards' hits and `own_hits`, which a shard may have found too.
-    pub fn into_hits(self, own_hits: Vec<Hit>) -> Vec<Hit> {
-        let mut hits: Vec<_> = self.hits.into_iter().map(|(hit, _)| hit).collect();
-        for own_hit in own_hits {
-            let rank = hits.partition_point(|hit| compare_hits(self.metric, hit, &own_hit).is_lt());
-            if rank < self.k && hits.iter().all(|hit| hit.id != own_hit.id) {
-                hits.truncate(self.k - 1);
-                hits.insert(rank, own_hit);
-            }
+    /// Returns the hits, best first.
+    pub fn into_hits(self) -> Vec<Hit> {
+        if let Some((hits, _)) = self.only_part {
+            return hits;
         }
-        hits
+        let hits = self.collector.into_sorted_vec().into_iter();
+        hits.map(|hit| Hit {
+            id: hit.key,
+            ..hit.item.0
+        })
+        .collect()
     }
 }

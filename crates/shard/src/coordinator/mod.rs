@@ -11,18 +11,20 @@
 //! | `plan.rs` | Decides which shards to ask, and whether a log node must score the own rows |
 //! | `local.rs` | Starts a search on this node's copy |
 //! | `attempt.rs` | Asks other nodes |
+//! | `groups.rs` | Runs the rounds of a search with `group_by` |
 //! | `batch.rs` | Limits the concurrent searches of a batch |
 //! | `renewal.rs` | Keeps the watermark of a long attempt available |
 //! | `call.rs` | Gets one subquery from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
 //! | `balance.rs` | Leaves a saturated copy |
 //!
-//! See `journal/shard-search.md`.
+//! See `journal/decisions/shards/shard-search.md`.
 
 mod attempt;
 mod balance;
 mod batch;
 mod call;
+mod groups;
 mod local;
 mod merge;
 mod peer;
@@ -42,10 +44,13 @@ use parking_lot::{Mutex, RwLock};
 use tidegate_core::retry::RetryPolicy;
 use tidegate_core::validation::validate_vector_for_collection;
 use tidegate_core::{
-    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp, Watermark,
+    ClusterIdentity, ClusterVersion, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp,
+    Watermark,
 };
+use tidegate_filter::Projection;
 use tidegate_index::SearchQuery;
 use tidegate_proto::Hit;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::attempt::Attempt;
@@ -65,11 +70,11 @@ const MAX_WAIT: Duration = Duration::from_millis(240);
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 3;
 /// An attempt that fails after this long may have outlasted the history that copies keep.
 const LONG_ATTEMPT: Duration = Duration::from_millis(500);
-const MAX_ORDINARY_K: usize = 100;
+const MAX_INTERACTIVE_K: usize = 100;
 const RETRY_AFTER_MS: std::ops::Range<u32> = 50..200;
 
 /// One search of a request.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Search<'a> {
     /// The validated query. Its `own_rows` are ignored.
     pub query: SearchQuery<'a>,
@@ -77,9 +82,29 @@ pub struct Search<'a> {
     pub filter: &'a str,
     /// Whether hits carry their attributes.
     pub include_attributes: bool,
+    /// Those attributes, unless they are all.
+    pub projection: Option<&'a Projection>,
+    /// The attributes that the rounds of a grouped search need, unless they are all.
+    pub round_projection: Option<&'a Projection>,
+    /// In such a round, the JSON text of the part of the query's filter that `filter` lacks.
+    pub group_filter: &'a str,
 }
 
 impl<'a> Search<'a> {
+    /// Returns the first round of a grouped search, and any other search unchanged.
+    #[inline]
+    pub fn get_first_round(self) -> Self {
+        match self.query.grouping {
+            None => self,
+            Some(_) => Self {
+                query: self.query.get_first_round(),
+                include_attributes: true,
+                projection: self.round_projection,
+                ..self
+            },
+        }
+    }
+
     fn create_probe_query(&self, collection: CollectionId) -> ProbeQuery<'a> {
         ProbeQuery {
             collection,
@@ -116,13 +141,15 @@ pub struct SearchBatch<'a> {
     pub is_deadline_strict: bool,
     /// Whether the shards run its subqueries behind other reads.
     pub is_bulk: bool,
+    /// Decides the meaning of the filters on all shards.
+    pub cluster_version: ClusterVersion,
 }
 
 /// Returns whether `searches` is a single search of the usual cost. The caller throttles such
 /// requests, and they are hedged by their usual latency.
 pub fn is_single_unfiltered_search(searches: &[Search<'_>]) -> bool {
     matches!(searches, [Search { query, .. }]
-        if !query.is_exact && query.filter.is_none() && query.k <= MAX_ORDINARY_K)
+        if !query.is_exact && query.filter.is_none() && query.k <= MAX_INTERACTIVE_K)
 }
 
 /// An error of one search of a batch.
@@ -139,6 +166,8 @@ pub struct SearchError {
 pub struct Answer {
     /// At least the batch's `minimum`.
     pub watermark: Watermark,
+    /// The term for the token. It does not cover the round of a [`LocalSearch`].
+    pub term: u32,
     /// The hits of each search, or an error such as `NOT_FOUND`.
     pub result: Result<Vec<Vec<Hit>>, SearchError>,
 }
@@ -171,6 +200,8 @@ pub struct Coordinator {
     /// Each answer names its collection, so an outdated entry costs only an attempt.
     collections: RwLock<HashMap<String, Collection>>,
     state: Mutex<State>,
+    /// One for each running search of a bulk batch.
+    bulk_permits: Semaphore,
 }
 
 impl Default for Coordinator {
@@ -178,6 +209,7 @@ impl Default for Coordinator {
         Self {
             routes: ArcSwapOption::empty(),
             collections: RwLock::default(),
+            bulk_permits: Semaphore::new(batch::MAX_BULK_SEARCHES),
             state: Mutex::new(State {
                 retry_policy: RetryPolicy::new(Instant::now().into_std()),
                 watermarks: WatermarkChooser::new(Instant::now()),
@@ -201,7 +233,10 @@ impl Coordinator {
 
     /// Returns the layout that is searched, or 0 if there is none.
     pub fn get_layout_id(&self) -> LayoutId {
-        (self.routes.load().as_ref()).map_or(0, |routes| routes.prober.get_layout().get_id())
+        self.routes
+            .load()
+            .as_ref()
+            .map_or(0, |routes| routes.prober.get_layout().get_id())
     }
 
     /// Returns the request counts.
@@ -271,12 +306,18 @@ impl Coordinator {
                 wait: if batch.may_wait { wait } else { Duration::ZERO },
                 is_repeated: attempt_count > 0,
                 is_single_round,
+                term: 0.into(),
             };
             let error = match attempt.run(plan).await {
                 Err(failure) if failure.error.code.is_retryable() => failure.error,
                 result => {
                     let watermark = Watermark(watermark);
-                    return Ok(Answer { watermark, result });
+                    let term = attempt.term.into_inner();
+                    return Ok(Answer {
+                        watermark,
+                        term,
+                        result,
+                    });
                 }
             };
             if error.code == ErrorCode::Overloaded {
@@ -291,12 +332,18 @@ impl Coordinator {
                 Some(reported)
                     if reported > Watermark::default() && reported.covers(batch.minimum) =>
                 {
-                    (self.state.lock().watermarks).adjust(watermark, reported, now)
+                    self.state
+                        .lock()
+                        .watermarks
+                        .adjust(watermark, reported, now)
                 }
                 _ => watermark,
             };
-            let has_new_routes =
-                (self.routes.load().as_ref()).is_some_and(|current| !Arc::ptr_eq(current, &routes));
+            let has_new_routes = self
+                .routes
+                .load()
+                .as_ref()
+                .is_some_and(|current| !Arc::ptr_eq(current, &routes));
             // A first attempt may have failed only for an outdated entry of `collections`.
             let has_changed = next_watermark != watermark || has_new_routes || attempt_count == 1;
             let needs_delay = !has_changed || attempt_count >= MAX_IMMEDIATE_ATTEMPTS;

@@ -152,6 +152,8 @@ impl Peer {
 
     /// Returns whether a message from the node has arrived at or after `time`.
     pub fn has_answered_since(&self, time: Instant) -> bool {
-        (self.link.get_report()).is_some_and(|report| report.received_at >= time)
+        self.link
+            .get_report()
+            .is_some_and(|report| report.received_at >= time)
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A coordinator keeps to one copy of each shard. It therefore has one connection for each shard
 //! whatever the size of the cluster, and its requests to that copy share frames.
+//!
+//! It prefers its own copy, and then one in its replica, its zone or any zone. It avoids a node
+//! that has failed or lagged until that answers a ping with a current watermark.
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -76,7 +79,9 @@ pub(super) struct ShardRoute {
 impl ShardRoute {
     /// Returns the index of the copy to ask first.
     pub fn select_first_copy(&self, now: Instant) -> usize {
-        (self.choice.lock()).select_copy(&self.copies[..self.alternative_count], now)
+        self.choice
+            .lock()
+            .select_copy(&self.copies[..self.alternative_count], now)
     }
 }
 
@@ -129,7 +134,8 @@ impl Location {
         leader_replica: Option<u32>,
     ) -> Vec<(String, String)> {
         let location = self.resolve_replica(map);
-        let mut nodes: Vec<_> = (log_nodes.iter())
+        let mut nodes: Vec<_> = log_nodes
+            .iter()
             .map(|node| (tidegate_log::format_node_id(node.replica), node))
             .collect();
         nodes.sort_by_cached_key(|(id, node)| location.rank_node(id, node.replica, &node.zone));
@@ -170,7 +176,10 @@ impl RouteBuilder {
         log_nodes: &[LogNode],
         leader_replica: Option<u32>,
     ) -> Option<Routes> {
-        let summary = (map.active.as_ref()).filter(|active| active.id == layout.get_id())?;
+        let summary = map
+            .active
+            .as_ref()
+            .filter(|active| active.id == layout.get_id())?;
         self.prober
             .take_if(|prober| prober.get_layout().get_id() != summary.id);
         let create_prober = || Prober::new(layout);
@@ -185,11 +194,13 @@ impl RouteBuilder {
                 previous_peers.remove(key).unwrap_or_else(create)
             }))
         };
-        (self.choices).resize_with(summary.shard_count as usize, Arc::default);
+        self.choices
+            .resize_with(summary.shard_count as usize, Arc::default);
         let groups = map.group_copies(summary).into_iter().zip(&self.choices);
         let shards = groups.map(|(copies, choice)| {
             let (nodes, alternative_count) = sort_copies(&location, map, &copies);
-            let serving_count = (copies.iter())
+            let serving_count = copies
+                .iter()
                 .filter(|&&(index, state)| state == CopyState::Serving && !map.nodes[index].is_down)
                 .count();
             ShardRoute {
@@ -210,9 +221,12 @@ impl RouteBuilder {
         });
         let shards = shards.collect();
 
-        let log_nodes = (location.sort_log_nodes(map, log_nodes, leader_replica)).into_iter();
+        let log_nodes = location
+            .sort_log_nodes(map, log_nodes, leader_replica)
+            .into_iter();
         let count_shards = |node: &IndexNode| {
-            (node.copies.iter())
+            node.copies
+                .iter()
                 .filter(|copy| copy.key.layout == summary.id)
                 .count()
         };
@@ -246,9 +260,12 @@ fn sort_copies<'a>(
     // A random first choice would load some copies twice as much as others. So the replica's
     // coordinators that lack the shard take the nearest copies in turn.
     let nearest = ranked.chunk_by(|left, right| left.0 == right.0).next();
-    let mut nearest: Vec<_> = (nearest.into_iter().flatten().map(|copy| copy.2)).collect();
+    let mut nearest: Vec<_> = nearest.into_iter().flatten().map(|copy| copy.2).collect();
     nearest.sort_unstable();
-    let turn = (map.nodes.iter().enumerate())
+    let turn = map
+        .nodes
+        .iter()
+        .enumerate()
         .take_while(|(_, node)| node.id != location.node_id)
         .filter(|(index, node)| node.replica == location.replica && !nearest.contains(index))
         .count();

@@ -2,6 +2,11 @@
 //!
 //! Any watermark from the search's minimum to the newest commit gives a right answer. The choice
 //! decides only whether the shards have reached it and still keep it.
+//!
+//! Copies and log nodes keep overwritten and deleted rows for 6 s, so that the watermark can follow
+//! a lagging shard. They keep one for up to 10 minutes while searches use it. From 70% of its
+//! memory, a node keeps only 1 s while such rows exceed 1/16 of its live rows, and a search at an
+//! older watermark starts again.
 
 use std::time::Duration;
 
@@ -91,7 +96,9 @@ mod tests {
         let mut chooser = WatermarkChooser::new(start);
         let mut choose = |newest_ms, elapsed_ms| {
             let now = start + Duration::from_millis(elapsed_ms);
-            (chooser.choose(Timestamp::from_unix_millis(newest_ms), now)).to_unix_millis()
+            chooser
+                .choose(Timestamp::from_unix_millis(newest_ms), now)
+                .to_unix_millis()
         };
         assert_eq!(choose(1000, 500), 1000);
         assert_eq!(choose(1010, 510), 960);

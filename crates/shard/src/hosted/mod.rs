@@ -1,18 +1,32 @@
 //! The index node's side of the change stream: one copy of one shard.
 //!
 //! A copy is a row store and an index engine. Its files are a cache: if they are missing, damaged or
-//! from another history, it starts again from a log node's snapshot.
+//! from another history, it starts again from the snapshot of a log node or of another copy.
 //!
 //! # Guarantees
 //!
 //! A view at W holds exactly the shard's rows at W, with the log's commit timestamps. The copy
 //! refuses every W for which it cannot prove that.
+//!
+//! # Sources
+//!
+//! The first copies of a shard in a replica pull from its log node, and relay the changes to the
+//! others. A write becomes visible in a copy all at once, whatever its size.
+//!
+//! | Situation | What the copy does |
+//! |---|---|
+//! | Its log node refuses a pull, is silent or is stale | Continues on another, and keeps testing its own |
+//! | Its relay fails or is late | Also asks a log node, and stays there if that recurs |
+//! | It is new, or its files are missing or damaged | Receives and indexes all rows, and serves once its index is calibrated |
+//! | It is behind the log node's recent changes | Receives the rows that differ, keeps its index, and serves its earlier timestamps meanwhile |
+//! | Its files are from another cluster, or beyond the log that a forced recovery kept | Deletes them, and starts as a new copy |
 
 mod checksums;
 mod difference;
 mod puller;
 mod reader;
 mod relay;
+mod snapshots;
 mod sources;
 mod writer;
 
@@ -30,6 +44,7 @@ use tidegate_index::{
     EngineOptions, EngineStatus, ReadTarget, ReadView, SHARDED_HISTORY_DURATION, ViewRefusal,
 };
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tidegate_scheduler::run_with_promotion;
 use tidegate_store::Store;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -38,14 +53,15 @@ pub use self::checksums::CopyVerification;
 use self::reader::ShardReader;
 use crate::{ShardKey, SketchTable};
 
-/// A copy's index aims this far above the promised recall. Half of it covers the shards that are not
-/// asked, and half the hits at the edge of further shards, which are found less often.
-const EXTRA_RECALL: f64 = 0.02;
+/// A copy's index aims this far above the promised recall for each other shard of its layout, up to the
+/// maximum. That covers the shards that are not asked, and the misses of those that are, which add up.
+const EXTRA_RECALL_PER_SHARD: f64 = 0.005;
+const MAX_EXTRA_RECALL: f64 = 0.02;
 
 /// The connections from an index node to the log nodes.
 pub trait ChangeSource: Send + Sync + 'static {
     /// Sends `request` once, to the source at `source_index` modulo their number. Index 0 is the
-    /// preferred one. The caller handles timeouts and failover.
+    /// preferred one, and a relay is followed by a log node. The caller handles timeouts and failover.
     fn pull_changes(
         &self,
         source_index: usize,
@@ -73,6 +89,8 @@ pub trait ChangeSource: Send + Sync + 'static {
 pub struct HostedShardConfig {
     /// The shard to keep a copy of.
     pub key: ShardKey,
+    /// The number of shards in its layout.
+    pub shard_count: u32,
     /// Belongs to this copy alone, which may delete it.
     pub directory: PathBuf,
     /// Is replaced by the copy's rows if they have a wrong checksum. It must be on the same file system.
@@ -158,7 +176,8 @@ pub struct HostedShard {
 impl HostedShard {
     /// Starts loading the copy's files and pulling changes, on the current tokio runtime.
     pub fn start(mut config: HostedShardConfig, source: Arc<dyn ChangeSource>) -> Self {
-        config.engine_options.extra_recall = EXTRA_RECALL;
+        config.engine_options.extra_recall =
+            MAX_EXTRA_RECALL.min(EXTRA_RECALL_PER_SHARD * f64::from(config.shard_count - 1));
         let history_duration = &mut config.engine_options.history_duration;
         if history_duration.is_zero() {
             *history_duration = SHARDED_HISTORY_DURATION;
@@ -197,6 +216,12 @@ impl HostedShard {
             .as_ref()
             .ok_or(reader::NOT_SERVING)?
             .open_view_at(target, identity, timestamp)
+    }
+
+    /// Returns the term for the token of a view that is open, unless the copy has left the history `identity`.
+    pub fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
+        let reader = self.shared.reader.load();
+        reader.as_ref()?.provenance.load().find_term(identity)
     }
 
     /// Keeps `timestamp` available to [`open_view_at`](Self::open_view_at) for another history duration.
@@ -252,7 +277,9 @@ impl HostedShard {
     /// it stale.
     pub fn has_caught_up(&self) -> bool {
         let reader = self.shared.reader.load();
-        (reader.as_ref()).is_some_and(|reader| reader.has_caught_up.load(Ordering::Relaxed))
+        reader
+            .as_ref()
+            .is_some_and(|reader| reader.has_caught_up.load(Ordering::Relaxed))
     }
 
     /// Returns the sketches that the copy's stream has carried, unless the files are being loaded.
@@ -293,20 +320,27 @@ impl HostedShard {
     }
 
     /// Removes from the copy's files what was deleted through `timestamp` or the applied timestamp,
-    /// whichever is later.
-    pub async fn purge_files(&self, timestamp: Timestamp) -> io::Result<()> {
+    /// whichever is later. The work yields to searches until `promotion_time`.
+    pub async fn purge_files(
+        &self,
+        timestamp: Timestamp,
+        promotion_time: std::time::Instant,
+    ) -> io::Result<()> {
         const POLL_INTERVAL: Duration = Duration::from_millis(20);
         let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
         loop {
             // The engine refuses a purge while it loads or rebuilds its indexes. The last attempt
             // still erases the rows.
             let is_last_attempt = Instant::now() >= deadline;
-            let reader = (self.shared.reader.load_full())
+            let reader = self
+                .shared
+                .reader
+                .load_full()
                 .filter(|reader| reader.engine.is_ready() || is_last_attempt);
             if let Some(reader) = reader {
                 let previous = Arc::downgrade(&reader);
-                let result = Self::purge_reader(reader, timestamp).await;
-                let is_still_ready = (self.shared.reader.load().as_ref()).is_some_and(|reader| {
+                let result = Self::purge_reader(reader, timestamp, promotion_time).await;
+                let is_still_ready = self.shared.reader.load().as_ref().is_some_and(|reader| {
                     Arc::as_ptr(reader) == previous.as_ptr() && reader.engine.is_ready()
                 });
                 // An error of a copy that was discarded or began a rebuild meanwhile says nothing
@@ -332,7 +366,11 @@ impl HostedShard {
         }
     }
 
-    async fn purge_reader(reader: Arc<ShardReader>, timestamp: Timestamp) -> io::Result<()> {
+    async fn purge_reader(
+        reader: Arc<ShardReader>,
+        timestamp: Timestamp,
+        promotion_time: std::time::Instant,
+    ) -> io::Result<()> {
         let mut timestamp = timestamp.max(reader.store.get_applied_timestamp());
         let purge = move || loop {
             let result = reader.store.purge_expired_rows(timestamp);
@@ -343,18 +381,25 @@ impl HostedShard {
             }
             timestamp = snapshot_timestamp;
         };
-        tokio::task::spawn_blocking(purge).await?
+        tokio::task::spawn_blocking(move || run_with_promotion("purge", promotion_time, purge))
+            .await?
     }
 
-    /// Relays recent changes to another copy of the shard.
+    /// Relays recent changes to another copy of the shard, or sends all rows to a new one.
     ///
     /// # Errors
     ///
-    /// `NOT_READY` if that copy must ask a log node instead.
+    /// A retryable error if that copy must ask a log node instead.
     pub async fn relay_changes(&self, request: PullChangesRequest) -> Result<PullChangesResponse> {
-        let reader =
-            (self.shared.reader.load_full()).ok_or_else(|| relay::build_refusal(request))?;
-        reader.relay.pull_changes(request, &reader.demand).await
+        let reader = self
+            .shared
+            .reader
+            .load_full()
+            .ok_or_else(|| relay::build_refusal(request))?;
+        match snapshots::needs_snapshot_page(&request) {
+            true => reader.read_snapshot_page(request).await,
+            false => reader.relay.pull_changes(request).await,
+        }
     }
 
     /// Stops the copy, and saves its rows and indexes.

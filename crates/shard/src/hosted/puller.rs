@@ -7,15 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidegate_core::{Error, ErrorCode};
 use tidegate_proto::PullChangesResponse;
+use tidegate_store::difference::read_records;
 use tidegate_store::{Effect, ResolvedChange};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::checksums::quarantine_rows;
-use super::sources::Sources;
+use super::sources::{Sources, count_change_bytes, iter_changes};
 use super::writer::{ShardWriter, remove_directory};
 use super::{ChangeSource, Directive, EvictionPolicy, Shared};
-use crate::encoding::read_records;
 
 /// Smaller responses are applied on the task's thread, in less time than a hand-off would take on
 /// a busy core.
@@ -23,6 +23,9 @@ const MAX_INLINE_BYTES: usize = 128 << 10;
 /// A pull costs several packets, whatever it returns. Only a read that needs newer changes, or a
 /// backlog, shortens this interval. Other reads are further behind than this.
 const PULL_INTERVAL: Duration = Duration::from_millis(20);
+/// The same for a copy that relays. Its descendants get each response as it arrives and cannot ask
+/// for an earlier pull, so this is the longest that their reads wait for one.
+const RELAY_PULL_INTERVAL: Duration = Duration::from_millis(10);
 /// The delay between attempts when even an empty copy cannot be opened or filled.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A fault that recurs must not keep a log node sending snapshots.
@@ -50,7 +53,10 @@ pub(super) async fn run(
         if let Err(error) = &result {
             tracing::warn!(key = ?shared.config.key, %error, "discarding a copy of a shard");
         }
-        if (result.as_ref()).is_err_and(|error| error.code == ErrorCode::Overloaded) {
+        if result
+            .as_ref()
+            .is_err_and(|error| error.code == ErrorCode::Overloaded)
+        {
             restart_delay = memory_delay;
             memory_delay = MIN_REBUILD_INTERVAL.min(2 * memory_delay);
         }
@@ -122,17 +128,27 @@ async fn follow_log(
                 shared.verification.lock().is_divergent = true;
                 break Err(Error::unavailable("its checksum is wrong"));
             }
+            () = writer.reader.damage.notified() => {
+                break Err(Error::unavailable("one of its records is damaged"));
+            }
             result = sources.pull_changes(writer.create_request()) => result,
         };
-        if pull_result
-            .as_ref()
-            .is_ok_and(|response| !response.has_more)
-        {
-            pull_time = start_time + PULL_INTERVAL;
-        } else {
-            pull_time = start_time;
+        pull_time = match &pull_result {
+            Ok(response) if !response.has_more && response.relay_depth == 0 => {
+                match writer.reader.relay.has_children() {
+                    true => start_time + RELAY_PULL_INTERVAL,
+                    false => start_time + PULL_INTERVAL,
+                }
+            }
+            _ => start_time,
+        };
+        let is_memory_low = sources.source.is_memory_low();
+        writer.reader.engine.set_memory_low(is_memory_low);
+        // A snapshot for another copy pins old rows.
+        match is_memory_low {
+            true => writer.reader.snapshots.transfers.remove_all_readers(),
+            false => writer.reader.snapshots.transfers.remove_idle_readers(),
         }
-        (writer.reader.engine).set_memory_low(sources.source.is_memory_low());
         if let Ok(response) = &pull_result {
             let has_memory = tokio::select! {
                 biased;
@@ -217,13 +233,8 @@ async fn wait_for_stop(directives: &mut watch::Receiver<Directive>) {
         .await;
 }
 
-fn iter_changes(response: &PullChangesResponse) -> impl Iterator<Item = &Bytes> {
-    (response.earlier.iter().chain([response])).flat_map(|part| &part.changes)
-}
-
 fn is_small(response: &PullChangesResponse) -> bool {
-    response.snapshot.is_none()
-        && iter_changes(response).map(Bytes::len).sum::<usize>() <= MAX_INLINE_BYTES
+    response.snapshot.is_none() && count_change_bytes(response) <= MAX_INLINE_BYTES
 }
 
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

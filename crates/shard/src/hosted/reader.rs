@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use super::HostedShardStatus;
 use super::relay::Relay;
+use super::snapshots::CopySnapshots;
 use crate::{ShardKey, SketchTable};
 
 pub(super) const NOT_SERVING: ViewRefusal = ViewRefusal::Behind {
@@ -24,6 +25,9 @@ pub(super) struct Provenance {
     pub key: ShardKey,
     /// Absent until the first response.
     pub identity: Option<ClusterIdentity>,
+    /// The highest term of the responses from `identity`.
+    #[serde(skip)]
+    pub term: u32,
     /// The timestamp of the last snapshot. Below it, the store lacks versions and deletions.
     pub snapshot_timestamp: Timestamp,
     /// The first and the last timestamp at which the store was complete before that snapshot. It still
@@ -33,6 +37,11 @@ pub(super) struct Provenance {
 }
 
 impl Provenance {
+    /// Returns the term, if the copy is of the history `identity`.
+    pub fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
+        (self.identity == Some(identity)).then_some(self.term)
+    }
+
     /// Returns the newest timestamp through `timestamp` at which the store is complete.
     pub fn find_complete_timestamp(&self, timestamp: Timestamp) -> Option<Timestamp> {
         if timestamp >= self.snapshot_timestamp {
@@ -64,9 +73,12 @@ pub(super) struct ShardReader {
     /// Is notified when a read asks for a timestamp that the store has not reached.
     pub demand: Notify,
     pub relay: Relay,
+    pub snapshots: CopySnapshots,
     pub checksums: ChecksumHistory,
     /// Is notified when one of `checksums` is proven wrong.
     pub divergence: Notify,
+    /// Is notified when a reader or the scrubber finds a damaged record.
+    pub damage: Arc<Notify>,
 }
 
 impl ShardReader {

@@ -1,12 +1,13 @@
 //! Passes a copy's recent change stream on to other copies of its shard, so that a log node feeds
-//! only a few of them. It forwards responses as they arrived, and never the copy's own rows.
+//! only a few of them. It forwards each response as it arrives, so a level of the tree adds one hop.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::publisher::MAX_PULL_WAIT;
@@ -14,21 +15,32 @@ use crate::{CopyState, IndexNode, ShardCopy, ShardKey, ShardMap};
 
 /// This many copies of a shard in each replica pull from a log node.
 const ROOT_COUNT: usize = 4;
-const CHILDREN_PER_COPY: usize = 2;
+/// Three levels then hold 52 copies.
+const CHILDREN_PER_COPY: usize = 3;
 const MAX_AGE: Duration = Duration::from_secs(1);
 const MAX_BYTES: usize = 16 << 20;
 
 impl ShardMap {
     /// Returns the node from which `node_id` pulls the changes of `key`, or `None` for a log node.
-    /// The serving copies of a replica form trees, in the order of the map.
+    /// The serving copies of a replica form trees, in the order of the map. Each copy that is being built
+    /// starts from another serving one, unless the trees lack a root.
     pub fn find_relay(&self, node_id: &str, key: ShardKey) -> Option<&IndexNode> {
         let replica = self.find_node(node_id)?.replica;
-        let is_serving = |copy: &ShardCopy| copy.key == key && copy.state == CopyState::Serving;
-        let mut siblings = (self.nodes.iter()).filter(|node| {
-            node.replica == replica && !node.is_down && node.copies.iter().any(is_serving)
-        });
-        let position = siblings.clone().position(|node| node.id == node_id)?;
-        siblings.nth(position.checked_sub(ROOT_COUNT)? / CHILDREN_PER_COPY)
+        let list_siblings = |state| {
+            let is_match = move |copy: &ShardCopy| copy.key == key && copy.state == state;
+            self.nodes.iter().filter(move |node| {
+                node.replica == replica && !node.is_down && node.copies.iter().any(is_match)
+            })
+        };
+        let find_position = |state| list_siblings(state).position(|node| node.id == node_id);
+        let serving = Vec::from_iter(list_siblings(CopyState::Serving));
+        if let Some(position) = find_position(CopyState::Serving) {
+            return Some(serving[position.checked_sub(ROOT_COUNT)? / CHILDREN_PER_COPY]);
+        }
+        // The last copies have no children.
+        let turn = (serving.len() + find_position(CopyState::Building)?)
+            .checked_sub(ROOT_COUNT.max(serving.len()))?;
+        serving.into_iter().rev().cycle().nth(turn)
     }
 }
 
@@ -39,14 +51,24 @@ struct Received {
     time: Instant,
 }
 
-/// Consecutive responses of one history, oldest first.
 #[derive(Default)]
-pub(super) struct Relay(watch::Sender<VecDeque<Received>>);
+pub(super) struct Relay {
+    /// Consecutive responses of one history, oldest first.
+    queue: watch::Sender<VecDeque<Received>>,
+    pulled_at: Mutex<Option<Instant>>,
+}
 
 impl Relay {
+    /// Returns whether another copy has pulled recently.
+    pub fn has_children(&self) -> bool {
+        self.pulled_at
+            .lock()
+            .is_some_and(|time| time.elapsed() < MAX_AGE)
+    }
+
     /// Keeps `response`, which holds the changes after `after_timestamp`.
     pub fn record_response(&self, after_timestamp: u64, response: &PullChangesResponse) {
-        self.0.send_modify(|queue| {
+        self.queue.send_modify(|queue| {
             let is_continuation =
                 queue.back().is_some_and(|Received { response: last, .. }| {
                     (last.timestamp, last.epoch, last.has_sketches)
@@ -61,8 +83,11 @@ impl Relay {
             {
                 total_bytes -= oldest.size_bytes;
             }
-            let buffers =
-                (response.changes.iter().chain(&response.sketches)).chain(&response.guest_changes);
+            let buffers = response
+                .changes
+                .iter()
+                .chain(&response.sketches)
+                .chain(&response.overlap_changes);
             queue.extend(response.snapshot.is_none().then(|| Received {
                 after_timestamp,
                 response: response.clone(),
@@ -72,13 +97,10 @@ impl Relay {
         });
     }
 
-    /// Answers `request`. If there is nothing new, it notifies `demand` and waits for that pull.
-    pub async fn pull_changes(
-        &self,
-        request: PullChangesRequest,
-        demand: &Notify,
-    ) -> Result<PullChangesResponse> {
-        let (mut receiver, deadline) = (self.0.subscribe(), Instant::now() + 2 * MAX_PULL_WAIT);
+    /// Answers `request`. If there is nothing new, it waits for this copy's next pull.
+    pub async fn pull_changes(&self, request: PullChangesRequest) -> Result<PullChangesResponse> {
+        *self.pulled_at.lock() = Some(Instant::now());
+        let (mut receiver, deadline) = (self.queue.subscribe(), Instant::now() + 2 * MAX_PULL_WAIT);
         let mut min_timestamp = request.after_timestamp.saturating_add(1);
         loop {
             if let Some(response) =
@@ -86,7 +108,6 @@ impl Relay {
             {
                 return Ok(response);
             }
-            demand.notify_one();
             if timeout_at(deadline, receiver.changed()).await.is_err() {
                 return Err(build_refusal(request));
             }
@@ -118,11 +139,14 @@ fn read_changes(
     }
     let copy_response = |item: &Received| {
         let mut response = item.response.clone();
+        response.relay_depth += 1;
         response.has_sketches = request.needs_sketches;
         response.sketches.retain(|_| request.needs_sketches);
         response
     };
-    let earlier = (queue.range(..queue.len() - 1)).filter(|item| item.response.timestamp > after);
+    let earlier = queue
+        .range(..queue.len() - 1)
+        .filter(|item| item.response.timestamp > after);
     Ok(Some(PullChangesResponse {
         earlier: Vec::from_iter(earlier.map(|item| PullChangesResponse {
             has_more: true,
@@ -162,7 +186,7 @@ mod tests {
             after_timestamp,
             ..Default::default()
         };
-        let response = relay.pull_changes(request, &Notify::new()).await.ok()?;
+        let response = relay.pull_changes(request).await.ok()?;
         Some(
             response
                 .earlier
@@ -171,6 +195,47 @@ mod tests {
                 .map(|part| part.timestamp)
                 .collect(),
         )
+    }
+
+    /// Returns the relay of each of 42 copies, of which the first `serving_count` serve.
+    fn list_relays(serving_count: usize) -> Vec<Option<usize>> {
+        let key = ShardKey {
+            layout: 1,
+            shard: 0,
+        };
+        let create_node = |index: usize| IndexNode {
+            id: format!("{index:02}"),
+            copies: vec![ShardCopy {
+                key,
+                state: if index < serving_count {
+                    CopyState::Serving
+                } else {
+                    CopyState::Building
+                },
+                is_outgoing: false,
+            }],
+            ..IndexNode::default()
+        };
+        let map = ShardMap {
+            nodes: (0..42).map(create_node).collect(),
+            ..ShardMap::default()
+        };
+        let relays = map.nodes.iter().map(|node| map.find_relay(&node.id, key));
+        relays.map(|relay| relay?.id.parse().ok()).collect()
+    }
+
+    #[test]
+    fn serving_copies_form_three_levels_and_new_ones_start_from_different_leaves() {
+        let relays = list_relays(42);
+        let count_levels =
+            |index| std::iter::successors(Some(index), |&index| relays[index]).count();
+        assert_eq!((0..42).map(count_levels).max(), Some(3));
+        assert_eq!(list_relays(0), [None; 42]);
+        assert_eq!(
+            list_relays(2)[2..7],
+            [None, None, Some(1), Some(0), Some(1)]
+        );
+        assert_eq!(list_relays(39)[39..], [Some(38), Some(37), Some(36)]);
     }
 
     #[tokio::test]

@@ -1,8 +1,13 @@
-//! Chooses the log node to pull from.
+//! Chooses the relay or the log node to pull from.
+//!
+//! While changes flow, a relay that is late is hedged on a log node. That one answers at once, and
+//! without changes if the log itself has paused. So a busy or dead relay delays its descendants by one
+//! hedge delay at most, and a pause of the log sends no copy to a log node.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tidegate_core::{Error, Result};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
@@ -23,6 +28,14 @@ const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// How often a copy that has failed over tests its preferred log node.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// The pull interval of a relay, and a round trip.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(16);
+/// Lets the hedge of a copy's parent succeed before its own is due.
+const HEDGE_DELAY_PER_LEVEL: Duration = Duration::from_millis(6);
+/// After a larger response, the next one is more likely on its way than late.
+const MAX_HEDGED_BYTES: usize = 1 << 20;
+/// A copy leaves its relay after this many consecutive hedges have overtaken it.
+const MAX_OVERTAKEN_COUNT: u32 = 3;
 
 pub(super) struct Sources {
     pub source: Arc<dyn ChangeSource>,
@@ -36,6 +49,11 @@ pub(super) struct Sources {
     /// real pulls, so that a node that is still down does not stall the copy.
     probe: JoinSet<bool>,
     probe_time: Instant,
+    /// That of the current source's last response.
+    relay_depth: u32,
+    /// Whether the last response suggests that another will follow within a hedge delay.
+    is_streaming: bool,
+    overtaken_count: u32,
 }
 
 impl Sources {
@@ -48,6 +66,9 @@ impl Sources {
             backoff: Duration::ZERO,
             probe: JoinSet::new(),
             probe_time: Instant::now(),
+            relay_depth: 0,
+            is_streaming: false,
+            overtaken_count: 0,
         }
     }
 
@@ -59,7 +80,9 @@ impl Sources {
         if !self.backoff.is_zero() {
             sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         }
-        if request.cursor == 0 && self.index != self.preferred_index {
+        // For an empty copy, a probe would start a snapshot.
+        if request.cursor == 0 && request.after_timestamp != 0 && self.index != self.preferred_index
+        {
             self.probe_preferred_source(request);
         }
         let min_duration = match request.cursor {
@@ -68,7 +91,7 @@ impl Sources {
         };
         let duration = min_duration
             * (1 << MAX_DOUBLING_COUNT.min(self.timeout_count / TIMEOUTS_PER_DOUBLING));
-        let result = timeout(duration, self.source.pull_changes(self.index, request)).await;
+        let result = timeout(duration, self.pull_with_hedges(request)).await;
         let result = result.unwrap_or_else(|_| {
             self.timeout_count += 1;
             Err(Error::unavailable(format!(
@@ -81,7 +104,11 @@ impl Sources {
                 if response.timestamp != 0 {
                     self.timeout_count = 0;
                 }
-                if response.is_lagging && !response.has_more {
+                self.is_streaming = response.snapshot.is_none()
+                    && (1..=MAX_HEDGED_BYTES).contains(&count_change_bytes(response));
+                if response.is_lagging && !response.has_more
+                    || self.overtaken_count >= MAX_OVERTAKEN_COUNT
+                {
                     self.fail_over();
                 }
             }
@@ -90,6 +117,39 @@ impl Sources {
                 self.backoff = (2 * self.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF);
                 self.fail_over();
             }
+        }
+        result
+    }
+
+    async fn pull_with_hedges(
+        &mut self,
+        request: PullChangesRequest,
+    ) -> Result<PullChangesResponse> {
+        let send_hedges = async {
+            let mut delay = MIN_HEDGE_DELAY + HEDGE_DELAY_PER_LEVEL * self.relay_depth;
+            let request = PullChangesRequest {
+                is_immediate: true,
+                ..request
+            };
+            loop {
+                sleep(delay).await;
+                if let Ok(response) = self.source.pull_changes(self.index + 1, request).await
+                    && (response.timestamp > request.after_timestamp || response.snapshot.is_some())
+                {
+                    return response;
+                }
+                delay *= 2;
+            }
+        };
+        let (result, is_overtaken) = tokio::select! {
+            biased;
+            result = self.source.pull_changes(self.index, request) => (result, false),
+            response = send_hedges, if self.is_streaming && self.relay_depth > 0 => (Ok(response), true),
+        };
+        if is_overtaken {
+            self.overtaken_count += 1;
+        } else if let Ok(response) = &result {
+            (self.relay_depth, self.overtaken_count) = (response.relay_depth, 0);
         }
         result
     }
@@ -105,6 +165,7 @@ impl Sources {
             self.probe_time = Instant::now() + PROBE_INTERVAL;
         }
         self.index += 1;
+        (self.relay_depth, self.overtaken_count) = (0, 0);
     }
 
     fn probe_preferred_source(&mut self, request: PullChangesRequest) {
@@ -121,5 +182,81 @@ impl Sources {
                 timeout(MIN_TIMEOUT, pull).await.unwrap_or(false)
             });
         }
+    }
+}
+
+pub(super) fn iter_changes(response: &PullChangesResponse) -> impl Iterator<Item = &Bytes> {
+    response
+        .earlier
+        .iter()
+        .chain([response])
+        .flat_map(|part| &part.changes)
+}
+
+pub(super) fn count_change_bytes(response: &PullChangesResponse) -> usize {
+    iter_changes(response).map(Bytes::len).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::BoxFuture;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// A relay at index 0, which takes `relay_delay` for each response, and a log node.
+    #[derive(Default)]
+    struct FakeSource {
+        relay_delay: Mutex<Duration>,
+        is_log_paused: Mutex<bool>,
+    }
+
+    impl ChangeSource for FakeSource {
+        fn pull_changes(
+            &self,
+            source_index: usize,
+            request: PullChangesRequest,
+        ) -> BoxFuture<'_, Result<PullChangesResponse>> {
+            let is_relay = source_index == 0;
+            let delay = *self.relay_delay.lock() * is_relay.into();
+            let has_changes = is_relay || !*self.is_log_paused.lock();
+            let response = PullChangesResponse {
+                timestamp: request.after_timestamp + u64::from(has_changes),
+                changes: Vec::from_iter(has_changes.then(|| Bytes::from_static(b"change"))),
+                relay_depth: 2 * u32::from(is_relay),
+                ..Default::default()
+            };
+            sleep(delay).map(|()| Ok(response)).boxed()
+        }
+    }
+
+    /// Returns the milliseconds and the relay depth of each of `count` pulls.
+    async fn time_pulls(sources: &mut Sources, count: usize) -> Vec<(u128, u32)> {
+        let mut results = Vec::new();
+        let request = PullChangesRequest {
+            after_timestamp: 1,
+            ..Default::default()
+        };
+        for _ in 0..count {
+            let start_time = Instant::now();
+            let response = sources.pull_changes(request).await.unwrap();
+            results.push((start_time.elapsed().as_millis(), response.relay_depth));
+        }
+        results
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_relay_is_hedged_and_then_left_unless_the_log_has_paused() {
+        let source = Arc::new(FakeSource::default());
+        let mut sources = Sources::new(source.clone());
+        assert_eq!(time_pulls(&mut sources, 1).await, [(0, 2)]);
+        *source.relay_delay.lock() = Duration::from_millis(300);
+        *source.is_log_paused.lock() = true;
+        assert_eq!(time_pulls(&mut sources, 4).await, [(300, 2); 4]);
+        *source.is_log_paused.lock() = false;
+        assert_eq!(
+            time_pulls(&mut sources, 4).await,
+            [(28, 0), (28, 0), (28, 0), (0, 0)]
+        );
     }
 }

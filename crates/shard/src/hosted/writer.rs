@@ -1,6 +1,6 @@
 //! Applies a log node's responses to the copy's store, and keeps its files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,22 +13,24 @@ use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_core::{ClusterIdentity, CollectionId, Result, Timestamp};
 use tidegate_index::IndexEngine;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
+use tidegate_store::difference::read_records;
 use tidegate_store::{
     ChecksumSample, ResolvedChange, Store, StoreError, StoreOptions, StoreWriter,
 };
+use tokio::sync::Notify;
 
 use super::HostedShardConfig;
-use super::difference::{list_catalog_changes, list_deletes};
+use super::difference::{add_fingerprints, list_catalog_changes, list_deletes};
 use super::reader::{Provenance, ShardReader};
+use super::snapshots::CopySnapshots;
 use crate::SketchTable;
-use crate::encoding::read_records;
-use crate::guests::GuestChecksums;
+use crate::overlap::OverlapChecksums;
 
 /// A copy has caught up once its indexes are this close to its rows.
 const MAX_CAUGHT_UP_LAG: Duration = Duration::from_millis(100);
-/// A new copy waits this long at most for its first calibration. Searches before that would take the
-/// CPU from the calibration that makes them affordable; see `journal/scaling.md`.
-const CALIBRATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A new copy waits this long at most for its training and calibration. Searches before that would take the
+/// CPU from the work that makes them affordable; see `journal/decisions/shards/linear-scaling.md`.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The responses that form the store's next batch.
 #[derive(Default)]
@@ -37,14 +39,14 @@ struct PendingBatch {
     collections: Option<Bytes>,
     rebuild_timestamps: HashMap<u64, u64>,
     changes: Vec<Bytes>,
-    retained_rows: Vec<Bytes>,
-    guest_changes: Vec<Bytes>,
+    retained_fingerprints: HashSet<u64>,
+    overlap_changes: Vec<Bytes>,
 }
 
 pub(super) struct ShardWriter {
     pub reader: Arc<ShardReader>,
     pub store: StoreWriter,
-    guests: GuestChecksums,
+    overlap: OverlapChecksums,
     pending: PendingBatch,
     /// Continues the current snapshot, or is zero.
     cursor: u64,
@@ -59,15 +61,24 @@ impl ShardWriter {
     pub fn open(config: &HostedShardConfig) -> io::Result<Self> {
         let opened = Store::open(&config.directory.join("rows"), StoreOptions::default());
         let (store, writer) = match opened {
-            Err(StoreError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+            Err(StoreError::Io(error)) if tidegate_store::file::is_out_of_space(&error) => {
                 tracing::warn!(%error, "keeping a copy of a shard only in memory");
                 remove_directory(&config.directory)?;
                 Store::open_in_memory()
             }
             opened => opened?,
         };
+        // The log nodes may have reclaimed a damaged version, so the copy is replaced, not repaired.
+        // The indexer cannot skip a row, and must not be the first to find the damage.
+        store.verify_records()?;
+        let damage = Arc::new(Notify::new());
+        let damage_sender = Arc::clone(&damage);
+        store.start_scrubbing(Box::new(move |_, _| {
+            damage_sender.notify_one();
+            Err(io::Error::other("the copy of the shard will be replaced"))
+        }))?;
         let index_directory = config.directory.join("indexes");
-        let (provenance, guests) = match store.get_checkpoint() {
+        let (provenance, overlap) = match store.get_checkpoint() {
             Some(checkpoint) => decode_state(&checkpoint.log_state).map_err(io::Error::other)?,
             None => {
                 // Nothing tells from which history such indexes are.
@@ -75,10 +86,11 @@ impl ShardWriter {
                 let provenance = Provenance {
                     key: config.key,
                     identity: None,
+                    term: 0,
                     snapshot_timestamp: Timestamp::ZERO,
                     previous_range: None,
                 };
-                (provenance, GuestChecksums::default())
+                (provenance, OverlapChecksums::default())
             }
         };
         if provenance.key != config.key {
@@ -91,6 +103,7 @@ impl ShardWriter {
         let options = config.engine_options.clone();
         let reader = ShardReader {
             engine: IndexEngine::start(Arc::clone(&store), &index_directory, options)?,
+            snapshots: CopySnapshots::new(store.get_applied_timestamp(), overlap.clone()),
             store,
             sketches: Arc::new(SketchTable::new(config.key.layout, config.sketch_bytes)),
             provenance: ArcSwap::from_pointee(provenance),
@@ -99,11 +112,12 @@ impl ShardWriter {
             relay: Default::default(),
             checksums: Default::default(),
             divergence: Default::default(),
+            damage,
         };
         Ok(Self {
             reader: Arc::new(reader),
             store: writer,
-            guests,
+            overlap,
             pending: PendingBatch::default(),
             cursor: 0,
             snapshot_base: Timestamp::ZERO,
@@ -115,6 +129,7 @@ impl ShardWriter {
         let Provenance {
             key,
             identity,
+            term,
             snapshot_timestamp,
             ..
         } = **self.reader.provenance.load();
@@ -125,10 +140,12 @@ impl ShardWriter {
             shard: key.shard,
             cluster_id,
             epoch,
+            term,
             after_timestamp: self.reader.store.get_applied_timestamp().0,
             snapshot_timestamp: snapshot_timestamp.0,
             cursor: self.cursor,
             needs_sketches: false,
+            is_immediate: false,
         }
     }
 
@@ -137,7 +154,8 @@ impl ShardWriter {
         (self.pending, self.cursor) = (PendingBatch::default(), 0);
         // A copy that is cut off must still purge its files.
         if self.store.is_checkpoint_due() {
-            (self.store).start_checkpoint(self.encode_state(), report_checkpoint);
+            self.store
+                .start_checkpoint(self.encode_state(), report_checkpoint);
         }
     }
 
@@ -147,14 +165,18 @@ impl ShardWriter {
         for earlier in std::mem::take(&mut response.earlier) {
             self.apply_response(earlier)?;
         }
-        (self.reader.relay).record_response(self.reader.store.get_applied_timestamp().0, &response);
+        self.reader
+            .relay
+            .record_response(self.reader.store.get_applied_timestamp().0, &response);
         let timestamp = Timestamp(response.timestamp);
         let snapshot_timestamp = response
             .snapshot
             .as_ref()
             .map(|page| Timestamp(page.timestamp));
         self.pending.changes.extend(response.changes);
-        self.pending.guest_changes.extend(response.guest_changes);
+        self.pending
+            .overlap_changes
+            .extend(response.overlap_changes);
         if let Some(page) = response.snapshot {
             if std::mem::replace(&mut self.cursor, page.cursor) == 0 {
                 tracing::info!(request = ?self.create_request(), page.timestamp, "receiving a snapshot");
@@ -167,7 +189,13 @@ impl ShardWriter {
                 self.pending.collections = Some(page.collections);
                 self.pending.rebuild_timestamps = page.rebuild_timestamps;
             }
-            self.pending.retained_rows.push(page.retained_rows);
+            let fingerprints = &mut self.pending.retained_fingerprints;
+            fingerprints.extend(page.retained_fingerprints);
+            add_fingerprints(
+                &self.reader.store.pin_latest(),
+                &page.retained_rows,
+                fingerprints,
+            )?;
             if timestamp == Timestamp::ZERO {
                 return Ok(());
             }
@@ -176,7 +204,7 @@ impl ShardWriter {
             cluster_id: response.cluster_id,
             epoch: response.epoch,
         };
-        self.update_provenance(identity, snapshot_timestamp);
+        self.update_provenance(identity, response.term, snapshot_timestamp);
         match response.has_sketches {
             true => self
                 .reader
@@ -186,6 +214,7 @@ impl ShardWriter {
         }
         let ends_snapshot = snapshot_timestamp == Some(timestamp);
         self.apply_pending(timestamp, snapshot_timestamp)?;
+        *self.reader.snapshots.overlap.lock() = (timestamp, self.overlap.clone());
         if ends_snapshot || self.store.is_checkpoint_due() {
             self.store
                 .start_checkpoint(self.encode_state(), report_checkpoint);
@@ -197,14 +226,22 @@ impl ShardWriter {
             let lag = timestamp.saturating_duration_since(self.reader.get_watermark().0);
             let is_ready = lag <= MAX_CAUGHT_UP_LAG
                 && (self.caught_up_at.get_or_insert_with(Instant::now).elapsed()
-                    >= CALIBRATION_TIMEOUT
-                    || self.reader.engine.is_calibrated());
+                    >= WARM_UP_TIMEOUT
+                    || self.reader.engine.is_warm());
+            self.reader
+                .engine
+                .set_warming_up(!is_ready && self.caught_up_at.is_some());
             self.reader.has_caught_up.store(is_ready, Ordering::Relaxed);
         }
         Ok(())
     }
 
-    fn update_provenance(&self, identity: ClusterIdentity, snapshot_timestamp: Option<Timestamp>) {
+    fn update_provenance(
+        &self,
+        identity: ClusterIdentity,
+        term: u32,
+        snapshot_timestamp: Option<Timestamp>,
+    ) {
         let old = **self.reader.provenance.load();
         let applied = self.reader.store.get_applied_timestamp();
         let ends_range = snapshot_timestamp.is_some() && applied >= old.snapshot_timestamp;
@@ -214,6 +251,7 @@ impl ShardWriter {
                 _ => old.previous_range,
             },
             identity: Some(identity),
+            term: term.max(old.find_term(identity).unwrap_or(0)),
             snapshot_timestamp: snapshot_timestamp.unwrap_or(old.snapshot_timestamp),
             ..old
         };
@@ -237,14 +275,15 @@ impl ShardWriter {
             if ends_snapshot {
                 changes = list_deletes(
                     snapshot,
-                    &batch.retained_rows,
+                    &batch.retained_fingerprints,
                     self.snapshot_base,
                     timestamp,
-                )?;
+                );
             }
             if let Some(collections) = &batch.collections {
                 for (&id, &rebuild_timestamp) in &batch.rebuild_timestamps {
-                    (self.reader.engine)
+                    self.reader
+                        .engine
                         .declare_rebuild(CollectionId(Timestamp(id)), Timestamp(rebuild_timestamp));
                 }
                 changes.extend(list_catalog_changes(
@@ -263,7 +302,7 @@ impl ShardWriter {
             })?;
         }
         let size_bytes = batch.changes.iter().map(Bytes::len).sum();
-        let mut guest_timestamp = applied;
+        let mut overlap_timestamp = applied;
         // During a snapshot the copy is incomplete, so it has no checksum to compare.
         if snapshot_timestamp.is_none()
             && let Some(agreed) = ChecksumSample::find_timestamp(applied, timestamp)
@@ -274,20 +313,26 @@ impl ShardWriter {
             if agreed > applied {
                 self.store.apply_resolved(agreed, &earlier, 0)?;
             }
-            self.guests
-                .add_changes(&batch.guest_changes, applied, agreed)?;
-            guest_timestamp = agreed;
-            let guest_sum = self.guests.sum_collections(&self.reader.store.pin_latest());
-            (self.reader.checksums).record_partial_sample(agreed, &self.store, guest_sum);
+            self.overlap
+                .add_changes(&batch.overlap_changes, applied, agreed)?;
+            overlap_timestamp = agreed;
+            let overlap_sum = self
+                .overlap
+                .sum_collections(&self.reader.store.pin_latest());
+            self.reader
+                .checksums
+                .record_partial_sample(agreed, &self.store, overlap_sum);
         } else if ends_snapshot {
-            (self.guests, guest_timestamp) = (GuestChecksums::default(), Timestamp::ZERO);
+            (self.overlap, overlap_timestamp) = (OverlapChecksums::default(), Timestamp::ZERO);
         }
-        (self.guests).add_changes(&batch.guest_changes, guest_timestamp, timestamp)?;
+        self.overlap
+            .add_changes(&batch.overlap_changes, overlap_timestamp, timestamp)?;
         self.store.apply_resolved(timestamp, &changes, size_bytes)
     }
 
     fn encode_state(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(**self.reader.provenance.load(), &self.guests))
+        let provenance = **self.reader.provenance.load();
+        postcard::to_stdvec(&(provenance, &self.overlap, provenance.term))
             .expect("the state is serializable")
     }
 
@@ -302,11 +347,18 @@ impl ShardWriter {
     }
 }
 
-/// Inverts [`ShardWriter::encode_state`]. A checkpoint of release 0.1 has only the provenance.
-fn decode_state(bytes: &[u8]) -> postcard::Result<(Provenance, GuestChecksums)> {
+/// Inverts [`ShardWriter::encode_state`]. A checkpoint of release 0.1 has only the provenance,
+/// and one of releases 0.2 and 0.3 has no term.
+fn decode_state(bytes: &[u8]) -> postcard::Result<(Provenance, OverlapChecksums)> {
     match postcard::take_from_bytes(bytes)? {
-        (provenance, []) => Ok((provenance, GuestChecksums::default())),
-        (provenance, rest) => Ok((provenance, postcard::from_bytes(rest)?)),
+        (provenance, []) => Ok((provenance, OverlapChecksums::default())),
+        (provenance, rest) => match postcard::take_from_bytes(rest)? {
+            (overlap, []) => Ok((provenance, overlap)),
+            (overlap, rest) => {
+                let term = postcard::from_bytes(rest)?;
+                Ok((Provenance { term, ..provenance }, overlap))
+            }
+        },
     }
 }
 

@@ -29,7 +29,8 @@ fn build_placement(metric: Metric, dimension: usize) -> Placement {
     let build_cell = |index: u16| Cell {
         centroid: CentroidCode {
             step: (7.5 * length).recip(),
-            bytes: (generate_vector(u64::from(index) << 32, dimension.div_ceil(2)).iter())
+            bytes: generate_vector(u64::from(index) << 32, dimension.div_ceil(2))
+                .iter()
                 .map(|value| (value * 128.0 + 128.0) as u8)
                 .collect(),
         },
@@ -57,6 +58,7 @@ fn build_placement(metric: Metric, dimension: usize) -> Placement {
         prior: Default::default(),
         max_prior_radius: 1.0,
         overlap: None,
+        hub_detector: None,
         tables: Default::default(),
     }))
 }
@@ -115,7 +117,7 @@ fn version_1_assigns_the_shards_of_the_first_release() {
 }
 
 #[test]
-fn version_1_assigns_the_same_guests_in_every_release() {
+fn version_1_assigns_the_same_overlap_rows_in_every_release() {
     let hashes =
         [(Metric::L2, 5), (Metric::Dot, 100), (Metric::Cosine, 768)].map(|(metric, dimension)| {
             let mut placement = build_placement(metric, dimension);
@@ -134,6 +136,39 @@ fn version_1_assigns_the_same_guests_in_every_release() {
     );
 }
 
+#[test]
+fn version_1_assigns_the_same_hubs_in_every_release() {
+    let hashes =
+        [(Metric::L2, 5), (Metric::Dot, 100), (Metric::Cosine, 768)].map(|(metric, dimension)| {
+            let mut placement = build_placement(metric, dimension);
+            let hash_without_hubs = hash_assignments(&placement, dimension);
+            // The stored form of a detector, so that a change of the training does not change the hashes.
+            let (offset, quantile) = match metric {
+                Metric::Dot => (2.0_f32, -0.5_f32),
+                Metric::Cosine => (0.0, 2.05),
+                Metric::L2 => (0.0, 1.2),
+            };
+            let [offsets, quantiles] =
+                [offset, quantile].map(|value| vec![value; CELL_COUNT.into()]);
+            let stored =
+                postcard::to_stdvec(&(offsets, 6.0_f32, vec![(quantiles, 10_u32)])).unwrap();
+            if let Placement::Neighborhood(neighborhoods) = &mut placement {
+                neighborhoods.hub_detector = Some(postcard::from_bytes(&stored).unwrap());
+            }
+            let hash = hash_assignments(&placement, dimension);
+            assert_ne!(hash, hash_without_hubs);
+            (xxh3_64(&postcard::to_stdvec(&placement).unwrap()), hash)
+        });
+    assert_eq!(
+        hashes,
+        [
+            (1572295512451023533, 6362559352780685947),
+            (16683050495970482959, 8978436718100500239),
+            (16979966267773773734, 11758094410488022651)
+        ]
+    );
+}
+
 /// A process selects its instruction set once, so each set needs a process of its own.
 #[test]
 fn every_instruction_set_assigns_the_same_shards() {
@@ -143,7 +178,7 @@ fn every_instruction_set_assigns_the_same_shards() {
             .env(INSTRUCTION_SET_VARIABLE, set.get_name())
             .output();
         let report = String::from_utf8(output.unwrap().stdout).unwrap();
-        assert!(report.contains("ok. 2 passed"), "{set:?}: {report}");
+        assert!(report.contains("ok. 3 passed"), "{set:?}: {report}");
     }
 }
 

@@ -1,6 +1,14 @@
 //! How one collection's rows are divided among shards.
+//!
+//! For a neighborhood placement, the leader finds k-means cells in a sample of the rows, and packs
+//! them into even shards so that adjacent cells stay together. The home of a row is the shard with
+//! the most weight in the cells near it, so an overwrite can move the row. A cell with very many
+//! rows, such as duplicates of one vector, is divided by hash. A collection whose shards would
+//! still be uneven is placed by hash.
+//!
+//! Where training shows a gain and the memory allows it, a row near a boundary is also stored in up
+//! to two adjacent shards, as an overlap row. A search returns it once.
 
-mod cost;
 #[cfg(test)]
 mod golden_tests;
 mod packing;
@@ -10,12 +18,10 @@ mod training;
 
 use serde::{Deserialize, Serialize, Serializer};
 use tidegate_core::RowKey;
-use tidegate_placement::{Neighborhoods, RowShards, ShardDistance, hash_id};
+use tidegate_placement::{HubDetector, Neighborhoods, RowShards, ShardDistance, hash_id};
 use tidegate_store::TableView;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::cost::SearchProfile;
-pub(crate) use self::cost::count_indexing_shards;
 pub(crate) use self::training::{MAX_OVERLAP_FACTOR, count_sample_rows};
 use crate::{LayoutChoices, PlacementPolicy};
 
@@ -35,7 +41,7 @@ const MAX_ERROR_GROWTH: f32 = 1.15;
 
 /// The function from one collection's rows to shards.
 #[derive(Debug, Deserialize)]
-#[serde(from = "StoredPlacement<Box<Neighborhoods>>")]
+#[serde(from = "StoredPlacement<Box<Neighborhoods>, HubDetector>")]
 pub enum Placement {
     /// By hash of the id. A row never moves, and a search asks every shard.
     Hash,
@@ -45,23 +51,29 @@ pub enum Placement {
 
 /// The variant order is part of the stored format.
 #[derive(Serialize, Deserialize)]
-enum StoredPlacement<N> {
+enum StoredPlacement<N, H> {
     Hash,
     Disjoint(N),
     /// Needs cluster version 2.
     Overlapping(N, ShardDistance),
+    /// Needs cluster version 4.
+    WithHubs(N, Option<ShardDistance>, H),
 }
 
-impl From<StoredPlacement<Box<Neighborhoods>>> for Placement {
-    fn from(stored: StoredPlacement<Box<Neighborhoods>>) -> Self {
-        match stored {
-            StoredPlacement::Hash => Self::Hash,
-            StoredPlacement::Disjoint(neighborhoods) => Self::Neighborhood(neighborhoods),
-            StoredPlacement::Overlapping(mut neighborhoods, overlap) => {
-                neighborhoods.overlap = Some(overlap);
-                Self::Neighborhood(neighborhoods)
+impl From<StoredPlacement<Box<Neighborhoods>, HubDetector>> for Placement {
+    fn from(stored: StoredPlacement<Box<Neighborhoods>, HubDetector>) -> Self {
+        let (mut neighborhoods, overlap, hub_detector) = match stored {
+            StoredPlacement::Hash => return Self::Hash,
+            StoredPlacement::Disjoint(neighborhoods) => (neighborhoods, None, None),
+            StoredPlacement::Overlapping(neighborhoods, overlap) => {
+                (neighborhoods, Some(overlap), None)
             }
-        }
+            StoredPlacement::WithHubs(neighborhoods, overlap, detector) => {
+                (neighborhoods, overlap, Some(detector))
+            }
+        };
+        (neighborhoods.overlap, neighborhoods.hub_detector) = (overlap, hub_detector);
+        Self::Neighborhood(neighborhoods)
     }
 }
 
@@ -69,23 +81,27 @@ impl Serialize for Placement {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
             Self::Hash => StoredPlacement::Hash,
-            Self::Neighborhood(neighborhoods) => match neighborhoods.overlap {
-                None => StoredPlacement::Disjoint(neighborhoods),
-                Some(overlap) => StoredPlacement::Overlapping(neighborhoods, overlap),
-            },
+            Self::Neighborhood(neighborhoods) => {
+                match (neighborhoods.overlap, &neighborhoods.hub_detector) {
+                    (None, None) => StoredPlacement::Disjoint(neighborhoods),
+                    (Some(overlap), None) => StoredPlacement::Overlapping(neighborhoods, overlap),
+                    (overlap, Some(detector)) => {
+                        StoredPlacement::WithHubs(neighborhoods, overlap, detector)
+                    }
+                }
+            }
         };
         stored.serialize(serializer)
     }
 }
 
 impl Placement {
-    /// Returns the best placement of `table` among `choices` with its shard count, or `None` if the
-    /// table has too few rows.
-    pub(crate) fn train(table: TableView<'_>, choices: &LayoutChoices) -> Option<(Self, u32)> {
-        let max_shard_count = *choices.shard_counts.end();
-        let min_row_count = count_min_training_rows(choices.policy, max_shard_count)?;
+    /// Returns the best placement of `table` among `choices`, or `None` if it has too few rows.
+    pub(crate) fn train(table: TableView<'_>, choices: &LayoutChoices) -> Option<Self> {
+        let shard_count = choices.shard_count;
+        let min_row_count = count_min_training_rows(choices.policy, shard_count)?;
         let settings = table.get_collection().settings;
-        let row_limit = count_sample_rows(max_shard_count)
+        let row_limit = count_sample_rows(shard_count)
             .min(MAX_SAMPLE_BYTES / size_of::<f32>() / settings.dimension);
         let sample = read_sample(table, row_limit);
         let sample_count = (sample.len() / settings.dimension) as u64;
@@ -93,21 +109,22 @@ impl Placement {
             return None;
         }
         let row_count = sample_count.max(table.get_row_count() as u64);
-        let (neighborhoods, profile) =
+        let (mut neighborhoods, profile) =
             training::train_neighborhoods(sample, row_count, settings, choices);
+        if choices.allows_hubs {
+            let row_limit = row_limit.min(HubDetector::count_sample_rows(shard_count));
+            let sample = read_sample(table, row_limit);
+            let detector = HubDetector::train(&neighborhoods, &sample, shard_count);
+            neighborhoods.hub_detector = Some(detector);
+        }
         let collection = &table.get_collection().name;
         tracing::info!(collection, ?neighborhoods, ?profile, "trained a placement");
-        let is_useful = profile.probe_count <= MAX_PROBED_SHARE * profile.shard_count as f32
-            && (*choices.shard_counts.start() > 1
-                || profile.is_better(SearchProfile::UNSHARDED, choices.core_count));
+        let is_useful = profile.probe_count <= MAX_PROBED_SHARE * shard_count as f32;
         let placement = Self::Neighborhood(Box::new(neighborhoods));
         // The planner would replace an uneven layout, and training would give the same one again.
         let is_rejected = choices.policy == PlacementPolicy::Auto && !is_useful
-            || placement.has_uneven_shards(table, profile.shard_count, row_limit);
-        Some(match is_rejected {
-            true => (Self::Hash, *choices.shard_counts.start()),
-            false => (placement, profile.shard_count),
-        })
+            || placement.has_uneven_shards(table, shard_count, row_limit);
+        Some(if is_rejected { Self::Hash } else { placement })
     }
 
     /// Estimates the sizes of the shards from at most `row_limit` rows of `table`. Small shards count
@@ -130,21 +147,26 @@ impl Placement {
         !matches!(self, Self::Hash)
     }
 
-    /// Returns whether a row can be in several shards.
+    /// Returns whether it was trained before cluster version 4, so that searches can miss hubs.
+    pub(crate) fn lacks_hub_detector(&self) -> bool {
+        matches!(self, Self::Neighborhood(neighborhoods) if neighborhoods.hub_detector.is_none())
+    }
+
+    /// Returns whether a row near a boundary is in several shards.
     pub fn has_overlap(&self) -> bool {
         matches!(self, Self::Neighborhood(neighborhoods) if neighborhoods.overlap.is_some())
     }
 
-    pub(crate) fn assign_row<'a>(
+    pub(crate) fn assign_row<V: AsRef<[f32]>>(
         &self,
         shard_count: u32,
         id: &str,
-        read_vector: impl FnOnce() -> &'a [f32],
+        read_vector: impl FnOnce() -> V,
     ) -> RowShards {
         match self {
             Self::Hash => RowShards::new(hash_id(id, shard_count)),
             Self::Neighborhood(neighborhoods) => {
-                neighborhoods.assign_row(id, read_vector(), shard_count)
+                neighborhoods.assign_row(id, read_vector().as_ref(), shard_count)
             }
         }
     }
@@ -188,7 +210,7 @@ fn read_sample(table: TableView<'_>, row_limit: usize) -> Vec<f32> {
     let dimension = table.get_collection().settings.dimension;
     let mut sample = Vec::with_capacity(row_limit.min(table.get_row_count()) * dimension);
     for (_, row) in table.read_rows_with_vectors(slots.take(row_limit)) {
-        sample.extend_from_slice(row.vector.read());
+        sample.extend_from_slice(&row.vector.read());
     }
     sample
 }

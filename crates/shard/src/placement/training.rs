@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tidegate_core::{CollectionSettings, Metric};
 use tidegate_index::partition::clustering::Vectors;
 use tidegate_kernels::{CentroidCode, CentroidTable, GroundTruth, Matrix};
@@ -12,7 +12,6 @@ use tidegate_placement::{
     Cell, CellSearch, Histogram, Neighborhoods, Projection, RowShards, ShardDistance, compute_norm,
 };
 
-use super::cost::SearchProfile;
 use super::packing::{Item, pack_items};
 use crate::LayoutChoices;
 
@@ -39,10 +38,34 @@ const ROW_BANDWIDTHS: [f32; 4] = [0.045, 0.025, 0.01, 1e-5];
 /// The largest shard may have this multiple of the mean rows.
 const MAX_SHARD_RATIO: f32 = 1.15;
 const BALANCE_ROWS_PER_SHARD: usize = 3000;
-/// A row can be a guest in the shards that have one of these shares of the weight near it.
+/// A row can be an overlap row in the shards that have one of these shares of the weight near it.
 const OVERLAP_SHARES: [f32; 2] = [1.0 / 8.0, 1.0 / 64.0];
 /// The most shards that may store a row, on average.
 pub(crate) const MAX_OVERLAP_FACTOR: f32 = 1.35;
+
+/// The cost of asking a shard on another node, relative to that of a local search. This and the next
+/// constant are from `journal/decisions/shards/shard-overlap.md`.
+const REMOTE_SEARCH_COST: f32 = 6.0;
+/// A node's work for each search, indexing included, grows with the rows of its shard to this power.
+const ROW_COUNT_EXPONENT: f32 = 0.5;
+/// More overlap must lower the cost of a search by this factor.
+const MIN_OVERLAP_GAIN: f32 = 1.05;
+
+/// What training has measured for one placement.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SearchProfile {
+    /// The mean number of shards that store a row.
+    overlap_factor: f32,
+    /// The mean number of shards that a search asks.
+    pub probe_count: f32,
+}
+
+impl SearchProfile {
+    fn estimate_search_cost(self) -> f32 {
+        self.overlap_factor.powf(ROW_COUNT_EXPONENT)
+            * (1.0 + REMOTE_SEARCH_COST * (self.probe_count - 1.0))
+    }
+}
 
 /// Returns the most rows that training reads.
 pub(crate) fn count_sample_rows(shard_count: u32) -> usize {
@@ -56,14 +79,14 @@ fn count_cells(shard_count: usize, dimension: usize) -> usize {
 }
 
 /// Trains on `sample`, at least eight vectors in random order out of `row_count`. Returns the best
-/// of the `choices` with more than one shard.
+/// of the `choices`, which must have more than one shard.
 pub(super) fn train_neighborhoods(
     mut sample: Vec<f32>,
     row_count: u64,
     settings: CollectionSettings,
     choices: &LayoutChoices,
 ) -> (Neighborhoods, SearchProfile) {
-    let dimension = settings.dimension;
+    let (dimension, shard_count) = (settings.dimension, choices.shard_count);
     let query_count = MAX_QUERY_COUNT.min(sample.len() / dimension / 8);
     let queries = Matrix {
         dimension,
@@ -80,14 +103,15 @@ pub(super) fn train_neighborhoods(
         values: &sample,
         dimension,
     };
-    let centroids = find_centroids(rows, *choices.shard_counts.end() as usize);
+    let centroids = find_centroids(rows, shard_count as usize);
     let table = CentroidTable::new(dimension, centroids.iter());
     let row_cells = assign_cells(&table, rows);
     let items = measure_affinities(&table, centroids.len(), rows, &row_cells);
     let mut neighborhoods = Neighborhoods {
         projection,
-        cells: build_cells(&centroids, &items, 1),
+        cells: build_cells(&centroids, &items, shard_count),
         overlap: None,
+        hub_detector: None,
         mean_error: 0.0,
         row_bandwidth: 0.0,
         query_bandwidth: 0.0,
@@ -108,66 +132,66 @@ pub(super) fn train_neighborhoods(
     neighborhoods.max_prior_radius = PRIOR_RADIUS_MARGIN * radii[radii.len() * 99 / 100];
     neighborhoods.mean_error = neighborhoods.measure_error(&queries.values);
     let mut best: Option<(Neighborhoods, SearchProfile)> = None;
-    for shard_count in choices.shard_counts.clone().filter(|&count| count > 1) {
-        neighborhoods.cells = build_cells(&centroids, &items, shard_count);
-        (neighborhoods.overlap, neighborhoods.tables) = (None, OnceLock::new());
-        choose_row_bandwidth(&mut neighborhoods, rows, shard_count);
-        let overlaps = OVERLAP_SHARES.map(|share| Some(ShardDistance::from_share(share)));
-        for overlap in [None]
-            .into_iter()
-            .chain(overlaps.into_iter().filter(|_| choices.allows_overlap))
-        {
-            neighborhoods.overlap = overlap;
-            let list_neighbor_shards = |query| {
-                (truth.get_neighbors(query).iter())
-                    .map(|neighbor| {
-                        assign_sampled_row(&neighborhoods, rows, neighbor.row as usize, shard_count)
-                    })
-                    .collect()
-            };
-            let neighbor_shards: Vec<_> = (0..query_count)
-                .into_par_iter()
-                .map(list_neighbor_shards)
-                .collect();
-            let shares = measure_row_shares(&neighborhoods, rows, shard_count);
-            // The training rows are nearer to their cells than others, and less often guests.
-            let query_copy_count: u32 = (queries.values.par_chunks_exact(dimension))
-                .map(|vector| {
-                    neighborhoods
-                        .assign_row("", vector, shard_count)
-                        .get_count()
+    choose_row_bandwidth(&mut neighborhoods, rows, shard_count);
+    let overlaps = OVERLAP_SHARES.map(|share| Some(ShardDistance::from_share(share)));
+    for overlap in [None]
+        .into_iter()
+        .chain(overlaps.into_iter().filter(|_| choices.allows_overlap))
+    {
+        neighborhoods.overlap = overlap;
+        let list_neighbor_shards = |query| {
+            truth
+                .get_neighbors(query)
+                .iter()
+                .map(|neighbor| {
+                    assign_sampled_row(&neighborhoods, rows, neighbor.row as usize, shard_count)
                 })
-                .sum();
-            let profile = SearchProfile {
+                .collect()
+        };
+        let neighbor_shards: Vec<_> = (0..query_count)
+            .into_par_iter()
+            .map(list_neighbor_shards)
+            .collect();
+        let shares = measure_row_shares(&neighborhoods, rows, shard_count);
+        // The training rows are nearer to their cells than others, and less often overlap rows.
+        let query_copy_count: u32 = queries
+            .values
+            .par_chunks_exact(dimension)
+            .map(|vector| {
+                neighborhoods
+                    .assign_row("", vector, shard_count)
+                    .get_count()
+            })
+            .sum();
+        let profile = SearchProfile {
+            overlap_factor: query_copy_count as f32 / query_count as f32,
+            probe_count: calibrate_probing(
+                &mut neighborhoods,
+                &queries,
+                &neighbor_shards,
                 shard_count,
-                overlap_factor: query_copy_count as f32 / query_count as f32,
-                probe_count: calibrate_probing(
-                    &mut neighborhoods,
-                    &queries,
-                    &neighbor_shards,
-                    shard_count,
-                ),
-            };
-            let is_better = |(_, simpler): &(_, SearchProfile)| {
-                profile.overlap_factor <= MAX_OVERLAP_FACTOR
-                    && are_shards_even(&shares)
-                    && profile.is_better(*simpler, choices.core_count)
-            };
-            if best.as_ref().is_none_or(is_better) {
-                best = Some((neighborhoods.clone(), profile));
-            }
+            ),
+        };
+        let is_better = |(_, simpler): &(_, SearchProfile)| {
+            profile.overlap_factor <= MAX_OVERLAP_FACTOR
+                && are_shards_even(&shares)
+                && MIN_OVERLAP_GAIN * profile.estimate_search_cost()
+                    < simpler.estimate_search_cost()
+        };
+        if best.as_ref().is_none_or(is_better) {
+            best = Some((neighborhoods.clone(), profile));
         }
     }
-    best.expect("a choice has more than one shard")
+    best.expect("the placement without overlap is always tried")
 }
 
 /// Packs the cells with `centroids`, which `items` describe, into `shard_count` shards.
 fn build_cells(centroids: &[CentroidCode], items: &[Item], shard_count: u32) -> Vec<Cell> {
-    let cell_shards = match shard_count {
-        1 => vec![smallvec![0]; items.len()],
-        _ => pack_cells(items, shard_count as usize),
-    };
-    let mut cells: Vec<_> = (centroids.iter().zip(cell_shards).zip(items))
+    let cell_shards = pack_cells(items, shard_count as usize);
+    let mut cells: Vec<_> = centroids
+        .iter()
+        .zip(cell_shards)
+        .zip(items)
         .map(|((centroid, shards), item)| Cell {
             centroid: centroid.clone(),
             row_count: item.row_count.max(1.0) / shards.len() as f32,
@@ -195,11 +219,15 @@ fn measure_row_shares(
 ) -> Vec<f32> {
     let row_count =
         (rows.values.len() / rows.dimension).min(BALANCE_ROWS_PER_SHARD * shard_count as usize);
-    let row_shards: Vec<_> = ((0..row_count).into_par_iter())
+    let row_shards: Vec<_> = (0..row_count)
+        .into_par_iter()
         .map(|row| assign_sampled_row(neighborhoods, rows, row, shard_count))
         .collect();
     let mut sizes = vec![0; shard_count as usize];
-    (row_shards.into_iter().flat_map(RowShards::iter)).for_each(|shard| sizes[shard as usize] += 1);
+    row_shards
+        .into_iter()
+        .flat_map(RowShards::iter)
+        .for_each(|shard| sizes[shard as usize] += 1);
     sizes
         .into_iter()
         .map(|size: u32| size as f32 / row_count as f32)
@@ -229,25 +257,29 @@ fn calibrate_probing(
     neighbor_shards: &[Vec<RowShards>],
     shard_count: u32,
 ) -> f32 {
-    // The bandwidth also decides the guests, so with overlap it must stay that of `neighbor_shards`.
+    // The bandwidth also decides the overlap rows, so with overlap it must stay that of `neighbor_shards`.
     let bandwidths = match neighborhoods.overlap {
         Some(_) => vec![neighborhoods.query_bandwidth],
         None => QUERY_BANDWIDTHS.to_vec(),
     };
     let trials = bandwidths.into_iter().map(|bandwidth| {
         neighborhoods.query_bandwidth = bandwidth;
-        let rankings: Vec<_> = (queries.values.par_chunks_exact(queries.dimension))
+        let rankings: Vec<_> = queries
+            .values
+            .par_chunks_exact(queries.dimension)
             .map(|query| neighborhoods.rank_shards(query, shard_count).distances)
             .collect();
         let mut prior = Histogram::default();
         for (ranking, shards) in rankings.iter().zip(neighbor_shards) {
             prior.add_search(shards.iter().map(|shards| {
-                (shards.iter().map(|shard| ranking[shard as usize]))
+                shards
+                    .iter()
+                    .map(|shard| ranking[shard as usize])
                     .fold(ShardDistance::MAX, Ord::min)
             }));
         }
         let limit = prior.find_limit(neighborhoods.get_max_missed_share());
-        let probe_counts = (rankings.iter()).map(|ranking| {
+        let probe_counts = rankings.iter().map(|ranking| {
             ranking
                 .iter()
                 .filter(|&&shard| shard <= limit)
@@ -267,7 +299,9 @@ fn calibrate_probing(
 }
 
 fn project_sample(sample: &mut [f32], settings: CollectionSettings) -> Projection {
-    let CollectionSettings { dimension, metric } = settings;
+    let CollectionSettings {
+        dimension, metric, ..
+    } = settings;
     let row_count = (sample.len() / dimension) as f64;
     let max_norm = sample
         .chunks_exact(dimension)
@@ -309,7 +343,9 @@ fn find_centroids(rows: Vectors<'_>, shard_count: usize) -> Vec<CentroidCode> {
         ..rows
     };
     let compute_centroids = |clusters: Vec<Vec<usize>>| -> Vec<_> {
-        (clusters.par_iter().filter(|members| !members.is_empty()))
+        clusters
+            .par_iter()
+            .filter(|members| !members.is_empty())
             .map(|members| CentroidCode::quantize(&rows.compute_mean(members)))
             .collect()
     };
@@ -373,7 +409,8 @@ fn measure_affinities(
             *affinities[other as usize].entry(cell as u32).or_default() += affinity;
         }
     }
-    let mut items: Vec<_> = (affinities.into_iter())
+    let mut items: Vec<_> = affinities
+        .into_iter()
         .map(|affinities| Item {
             row_count: 0.0,
             affinities: affinities.into_iter().collect(),

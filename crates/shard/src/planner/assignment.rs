@@ -16,11 +16,11 @@ use crate::{CopyState, IndexNode, LayoutSummary, ShardCopy, ShardKey};
 pub(super) const JOIN_DELAY: Duration = Duration::from_secs(1);
 /// The time that a node has to restart before busy nodes take over its copies.
 const REPAIR_DELAY: Duration = Duration::from_secs(60);
-/// The time between rounds of relief for hot nodes.
-const RELIEF_INTERVAL: Duration = Duration::from_secs(2);
-/// Relief proceeds in at most one of this many replicas at a time. A node that builds a copy serves
-/// its others slowly, and every replica would choose a node of the same shard.
-const REPLICAS_PER_RELIEF: usize = 6;
+/// The time between the reassignments of a replica's nodes to hot shards.
+const REASSIGNMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// They proceed in at most one of this many replicas at a time. A node that builds a copy answers no
+/// searches, and every replica would take a node from the same shard.
+const REPLICAS_PER_REASSIGNMENT: usize = 6;
 /// The time for every node to receive a map and finish the searches that used the previous one.
 pub(super) const DRAIN_DELAY: Duration = Duration::from_secs(3);
 /// The share of a node's memory that its copies may take.
@@ -120,7 +120,8 @@ impl Round<'_> {
             let usable_count = replica.usable_nodes.len();
             // The survivors of a large outage could not carry the copies of the others.
             if replica.awaited_nodes.len() <= usable_count.div_ceil(2) {
-                (replica.awaited_nodes)
+                replica
+                    .awaited_nodes
                     .retain(|&index| self.measure_silence(&self.map.nodes[index]) < REPAIR_DELAY);
             }
             let size = Condition::ReplicaSize(replica.number, usable_count);
@@ -149,14 +150,15 @@ impl Round<'_> {
                 && !is_frozen
                 && replica.awaited_nodes.is_empty()
                 && self.load.is_informed();
-            let is_relief_due = may_balance
+            let is_reassignment_due = may_balance
                 && self.create_pool(layout, replica).is_stable()
                 && self
                     .timers
                     .measure(Condition::ReplicaStable(replica.number))
-                    >= RELIEF_INTERVAL
-                && self.count_building_replicas() < replicas.len().div_ceil(REPLICAS_PER_RELIEF);
-            let cluster_counts = self.count_live_copies(layout);
+                    >= REASSIGNMENT_INTERVAL
+                && self.count_building_replicas()
+                    < replicas.len().div_ceil(REPLICAS_PER_REASSIGNMENT);
+            let mut cluster_counts = self.count_live_copies(layout);
             let mut pool = self.create_pool(layout, replica);
             // If memory runs out, the replicas together still cover every shard.
             let mut shards: Vec<_> = (0..live_counts.len()).collect();
@@ -181,17 +183,18 @@ impl Round<'_> {
                     if is_urgent || !is_awaited || pool.nodes[node].shards.is_empty() {
                         pool.add_copy(node, shard);
                         live_counts[shard] += 1;
+                        cluster_counts[shard] += 1;
                     }
                 }
             }
             if !is_frozen {
-                pool.spread_copies(&cluster_counts);
+                pool.spread_copies(&mut cluster_counts);
             }
             if may_balance && pool.is_stable() {
                 pool.remove_surplus_copies();
             }
-            if is_relief_due {
-                pool.relieve_hot_nodes();
+            if is_reassignment_due {
+                pool.reassign_nodes(&mut cluster_counts);
             }
             incomplete_replicas.extend((!is_complete).then_some(replica));
         }
@@ -222,7 +225,10 @@ impl Round<'_> {
             shard,
         };
         let running_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
-        if (running_nodes.flat_map(|node| &node.copies)).any(|copy| copy.key == key) {
+        if running_nodes
+            .flat_map(|node| &node.copies)
+            .any(|copy| copy.key == key)
+        {
             return;
         }
         let index = self.list_live_nodes().find(|&index| {
@@ -264,7 +270,9 @@ impl Round<'_> {
     /// Returns how many shards of `layout` fit in `replica` if it holds no other layout.
     fn compute_capacity(&self, layout: &LayoutSummary, replica: &Replica) -> u64 {
         let copy_bytes = self.estimate_copy_bytes(layout).max(1);
-        (replica.usable_nodes.iter())
+        replica
+            .usable_nodes
+            .iter()
             .map(|&index| self.get_usable_bytes(&self.map.nodes[index]) / copy_bytes)
             .fold(0, u64::saturating_add)
             .min(layout.shard_count.into())
@@ -299,7 +307,8 @@ impl Round<'_> {
                 .map(|&index| &self.map.nodes[index]);
             nodes.any(|node| list_shards(node, layout).next().is_some())
         };
-        let vacated_capacities: Vec<_> = (replicas.iter())
+        let vacated_capacities: Vec<_> = replicas
+            .iter()
             .filter(|replica| has_layout(replica, next) && !has_layout(replica, active))
             // A replica that is too small for `active` had nothing to drop.
             .filter(|replica| is_covered || self.compute_capacity(active, replica) > 0)
@@ -320,7 +329,8 @@ impl Round<'_> {
         let missing_count =
             u64::from(next.shard_count).saturating_sub(vacated_capacities.iter().sum());
         let remaining_quota = (replicas.len() / 2 - vacated_capacities.len()) as u64;
-        let min_capacity = (incomplete_replicas.first())
+        let min_capacity = incomplete_replicas
+            .first()
             .map_or(0, |largest| self.compute_capacity(next, largest))
             .min(missing_count.div_ceil(remaining_quota));
         incomplete_replicas.retain(|replica| self.compute_capacity(next, replica) >= min_capacity);
@@ -341,7 +351,11 @@ impl Round<'_> {
                 continue;
             }
             // This includes the nodes that are down, whose copies would otherwise be replaced.
-            let nodes = (self.map.nodes.iter_mut()).filter(|node| node.replica == replica.number);
+            let nodes = self
+                .map
+                .nodes
+                .iter_mut()
+                .filter(|node| node.replica == replica.number);
             for copy in nodes.flat_map(|node| &mut node.copies) {
                 copy.is_outgoing |= copy.key.layout == active.id;
             }
@@ -360,7 +374,9 @@ impl Round<'_> {
                 *is_replaced.entry((node.replica, copy.key)).or_insert(true) &= is_serving;
             }
         }
-        let changing_replicas: Vec<_> = (self.list_replicas().into_iter())
+        let changing_replicas: Vec<_> = self
+            .list_replicas()
+            .into_iter()
             .filter_map(|replica| replica.is_changing.then_some(replica.number))
             .collect();
         let active_id = self.map.get_active_layout_id();
@@ -399,7 +415,9 @@ impl Round<'_> {
             let Some(observed) = self.observation.find_live_node(&node.id) else {
                 continue;
             };
-            for copy in (node.copies.iter())
+            for copy in node
+                .copies
+                .iter()
                 .filter(|copy| copy.state == CopyState::Serving && !copy.is_outgoing)
             {
                 let age = ages.entry(copy.key).or_insert(observed.age);
@@ -420,16 +438,24 @@ impl Round<'_> {
 
     pub(super) fn has_outgoing_copies(&self, layout: &LayoutSummary) -> bool {
         let live_nodes = self.map.nodes.iter().filter(|node| !node.is_down);
-        (live_nodes.flat_map(|node| &node.copies))
+        live_nodes
+            .flat_map(|node| &node.copies)
             .any(|copy| copy.key.layout == layout.id && copy.is_outgoing)
     }
 
     /// Returns whether the live nodes that `replica` has in its own zone suffice, in number and in
     /// memory, for its required copies of every shard.
     pub(super) fn can_zone_hold_replica(&self, replica: u32) -> bool {
-        let member = (self.observation.log_nodes.iter()).find(|node| node.replica == replica);
+        let member = self
+            .observation
+            .log_nodes
+            .iter()
+            .find(|node| node.replica == replica);
         let zone = member.map(|member| &member.zone);
-        let nodes: Vec<_> = (self.map.nodes.iter())
+        let nodes: Vec<_> = self
+            .map
+            .nodes
+            .iter()
             .filter(|node| node.replica == replica && Some(&node.zone) == zone && !node.is_leaving)
             .filter(|node| self.observation.find_live_node(&node.id).is_some())
             .collect();
@@ -437,7 +463,8 @@ impl Round<'_> {
         let can_hold = |layout: &LayoutSummary| {
             let shard_count = u64::from(layout.shard_count);
             let copy_bytes = (self.total_bytes / shard_count).max(1);
-            let capacities = (nodes.iter())
+            let capacities = nodes
+                .iter()
                 .map(|node| shard_count.min(self.get_usable_bytes(node) / copy_bytes));
             capacities.sum::<u64>() >= shard_count * copy_count
         };
@@ -446,7 +473,11 @@ impl Round<'_> {
 
     fn count_building_replicas(&self) -> usize {
         let is_building = |node: &&IndexNode| {
-            !node.is_down && (node.copies.iter()).any(|copy| copy.state == CopyState::Building)
+            !node.is_down
+                && node
+                    .copies
+                    .iter()
+                    .any(|copy| copy.state == CopyState::Building)
         };
         let nodes = self.map.nodes.iter().filter(is_building);
         nodes.map(|node| node.replica).collect::<HashSet<_>>().len()
@@ -463,7 +494,12 @@ impl Round<'_> {
     /// Returns the memory of all shards by which copies of `layout` are assigned. The attribute indexes
     /// may be far smaller than estimated, so they must not block the first layout or a repair.
     fn select_total_bytes(&self, layout: &LayoutSummary) -> u64 {
-        match (self.map.active.as_ref()).is_none_or(|active| active.id == layout.id) {
+        match self
+            .map
+            .active
+            .as_ref()
+            .is_none_or(|active| active.id == layout.id)
+        {
             true => self.observation.sum_memory_bytes(),
             false => self.total_bytes,
         }
@@ -509,7 +545,11 @@ impl Round<'_> {
     /// includes other processes and memory that is free for reuse, so it alone must not block a repair.
     fn estimate_free_bytes(&self, node: &IndexNode, layout: &LayoutSummary) -> u64 {
         let has_other_layout = node.copies.iter().any(|copy| copy.key.layout != layout.id);
-        let observed = (self.observation.nodes.get(&node.id)).filter(|_| has_other_layout);
+        let observed = self
+            .observation
+            .nodes
+            .get(&node.id)
+            .filter(|_| has_other_layout);
         let reported_bytes = observed.map_or(0, |node| node.report.memory_used_bytes);
         let total_bytes = self.select_total_bytes(layout);
         let used_bytes = self.map.list_layouts().map(|layout| {
@@ -519,11 +559,13 @@ impl Round<'_> {
                 .filter(|copy| copy.key.layout == layout.id);
             copies.count() as u64 * (total_bytes / u64::from(layout.shard_count))
         });
-        let free_bytes =
-            (self.get_usable_bytes(node)).saturating_sub(reported_bytes.max(used_bytes.sum()));
-        (self.count_fitting_copies(node, layout)).map_or(free_bytes, |count| {
-            free_bytes.min(count * self.estimate_copy_bytes(layout))
-        })
+        let free_bytes = self
+            .get_usable_bytes(node)
+            .saturating_sub(reported_bytes.max(used_bytes.sum()));
+        self.count_fitting_copies(node, layout)
+            .map_or(free_bytes, |count| {
+                free_bytes.min(count * self.estimate_copy_bytes(layout))
+            })
     }
 
     fn create_pool(&mut self, layout: &LayoutSummary, replica: &Replica) -> Pool<'_> {
@@ -557,7 +599,8 @@ impl Round<'_> {
 
 /// Returns the shards of `layout` that `node` hosts and keeps.
 fn list_shards(node: &IndexNode, layout: &LayoutSummary) -> impl Iterator<Item = usize> {
-    (node.copies.iter())
+    node.copies
+        .iter()
         .filter(|copy| copy.key.layout == layout.id && !copy.is_outgoing)
         .map(|copy| copy.key.shard as usize)
 }

@@ -1,4 +1,14 @@
 //! When to plan a new layout, switch to it, and drop the old one.
+//!
+//! A layout is replaced when the settings change, when the operator asks for a rebalance, and when
+//! a collection has grown enough to be trained or trained again. It is also replaced when its
+//! shards are uneven, its overlap has grown, its rows have drifted from their cells, or it lacks
+//! hubs because it was trained before cluster version 4.
+//!
+//! Log nodes drop their vector indexes for good once the first layout serves. So that a stray node
+//! cannot cause that, the first layout waits for index nodes in a majority of the replicas, unless
+//! the operator has set the shard count. It also waits while most copies of a shard have a memory
+//! alarm.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,19 +18,21 @@ use super::assignment::{DRAIN_DELAY, JOIN_DELAY, MEMORY_FRACTION};
 use super::observation::is_above_alarm_ratio;
 use super::timers::Condition;
 use crate::placement::{
-    MAX_OVERLAP_FACTOR, count_indexing_shards, count_min_training_rows, count_sample_rows,
-    is_imbalanced,
+    MAX_OVERLAP_FACTOR, count_min_training_rows, count_sample_rows, is_imbalanced,
 };
 use crate::{
     CopyState, LayoutChoices, LayoutId, LayoutSummary, MAX_SHARD_COUNT, ShardKey, ShardMap,
 };
 
-/// The automatic shard count follows the number of nodes once that has been constant for this long.
+/// The automatic shard count changes once the number of nodes has been constant for this long.
 const RESIZE_DELAY: Duration = Duration::from_secs(10);
 /// The automatic shard count changes only by at least this factor.
 const RESIZE_RATIO: f64 = 1.5;
-/// Each copy of a shard repeats its indexing, and its change stream from the replica's log node.
-const MAX_AUTOMATIC_COPY_COUNT: u32 = 9;
+/// The cores that one copy of all rows needs for the design load of 30,000 writes a second. A layout
+/// outlasts any measurement of the writes, so it leaves room for that rate.
+const INDEXING_CORES: f64 = 0.5;
+/// The share of a node's cores that those writes may take.
+const MAX_INDEXING_SHARE: f64 = 0.25;
 /// A collection is trained again when it has grown by this factor, until its sample is full.
 const GROWTH_RATIO: u64 = 4;
 const GROWTH_REASON: &str = "a collection has grown";
@@ -28,7 +40,7 @@ const GROWTH_REASON: &str = "a collection has grown";
 /// for this long, so that a bulk load does not cause a layout at each quadrupling.
 const GROWTH_PAUSE: Duration = Duration::from_secs(3);
 const MAX_TRAINING_DELAY: Duration = Duration::from_secs(120);
-/// Imbalance and drift replace a layout only after it has been active for this long.
+/// Imbalance, drift and an upgrade replace a layout only after it has been active for this long.
 const MIN_LAYOUT_LIFETIME: Duration = Duration::from_secs(60);
 /// The least time that a switch waits for the slower half of the copies.
 const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(10);
@@ -44,7 +56,9 @@ pub(crate) struct LayoutRequest {
 impl ShardMap {
     /// Returns whether `layout` is what the operator asks for.
     fn is_requested(&self, layout: &LayoutSummary) -> bool {
-        (self.settings.shard_count).is_none_or(|count| count == layout.shard_count)
+        self.settings
+            .shard_count
+            .is_none_or(|count| count == layout.shard_count)
             && self.settings.placement == layout.placement
             && self.rebalance_count == layout.rebalance_count
     }
@@ -130,12 +144,18 @@ impl Round<'_> {
             });
         }
         let build_time = self.timers.measure(Condition::Building(next.id));
-        if (counts.iter()).any(|&(serving, total)| serving == 0 || 2 * serving < total) {
+        if counts
+            .iter()
+            .any(|&(serving, total)| serving == 0 || 2 * serving < total)
+        {
             return;
         }
         let straggler_time = self.timers.measure(Condition::HalfBuilt(next.id));
-        let is_vacating =
-            (self.map.active.as_ref()).is_some_and(|active| self.has_outgoing_copies(active));
+        let is_vacating = self
+            .map
+            .active
+            .as_ref()
+            .is_some_and(|active| self.has_outgoing_copies(active));
         let is_complete = counts.iter().all(|(serving, total)| serving == total)
             && !is_vacating
             && self.activity.is_none();
@@ -179,12 +199,11 @@ impl Round<'_> {
             return None;
         }
         let node_count = replica_sizes[replica_sizes.len() / 2] as u32;
-        let choices = self.list_choices(node_count);
-        let (min_count, max_count) = choices.shard_counts.clone().into_inner();
+        let choices = self.choose_layout(node_count);
+        let shard_count = choices.shard_count;
         let is_adequate = |count: u32| {
-            let nearest = count.clamp(min_count, max_count);
-            let ratio = f64::from(count.max(nearest)) / f64::from(count.min(nearest));
-            count == nearest || ratio < RESIZE_RATIO && count <= node_count
+            let ratio = f64::from(count.max(shard_count)) / f64::from(count.min(shard_count));
+            count == shard_count || ratio < RESIZE_RATIO && count <= node_count
         };
         let (reason, is_due) = match (self.map.active.clone(), &self.map.next) {
             (_, Some(_)) => return None,
@@ -193,10 +212,10 @@ impl Round<'_> {
             (Some(active), _) if !is_adequate(active.shard_count) => {
                 ("the cluster changed size", constant_time >= RESIZE_DELAY)
             }
-            (Some(active), _) => self.find_training_reason(&active, max_count)?,
+            (Some(active), _) => self.find_training_reason(&active, shard_count)?,
         };
         self.set_activity(|| {
-            format!("planning a layout of up to {max_count} shards, because {reason}")
+            format!("planning a layout of {shard_count} shards, because {reason}")
         });
         (is_due && self.map.retired.is_none()).then_some(LayoutRequest {
             choices,
@@ -205,10 +224,9 @@ impl Round<'_> {
         })
     }
 
-    /// Each further shard adds probes, streams and waiting to a search. So the shard counts start at
-    /// the least that the memory and [`MAX_AUTOMATIC_COPY_COUNT`] allow (journal/shard-map.md), and
-    /// go beyond that only to divide the indexing among small nodes.
-    fn list_choices(&self, node_count: u32) -> LayoutChoices {
+    /// Each further shard adds probes, streams and waiting to a search. So a replica of `node_count` nodes
+    /// gets the least shards that its nodes' memory and cores allow (journal/decisions/shards/many-copies.md).
+    fn choose_layout(&self, node_count: u32) -> LayoutChoices {
         let limits = self.observation.nodes.values();
         let limits = limits.map(|node| node.report.memory_limit_bytes);
         // A copy leaves room for one of the next layout, and for the cache of its vector files.
@@ -219,33 +237,34 @@ impl Round<'_> {
                     + collection.vector_file_bytes
             })
             .sum();
-        let required_node_count = (limits.filter(|&bytes| bytes > 0).min()).map_or(0.0, |bytes| {
-            required_bytes as f64 / (bytes as f64 * MEMORY_FRACTION)
-        });
-        let settings = self.map.settings;
-        let max_count = node_count.min(MAX_SHARD_COUNT);
-        let min_count = (required_node_count.ceil() as u32).clamp(1, max_count);
-        let copy_count = (settings.copy_count)
-            .unwrap_or(node_count / min_count.max(node_count.div_ceil(MAX_AUTOMATIC_COPY_COUNT)));
-        let first_count =
-            (settings.shard_count).unwrap_or((node_count / copy_count).clamp(min_count, max_count));
-        let core_counts = self
-            .observation
-            .nodes
-            .values()
-            .map(|node| node.report.core_count);
-        let core_count = core_counts.filter(|&count| count > 0).min();
-        let last_count = core_count
-            .filter(|_| settings.shard_count.or(settings.copy_count).is_none())
-            .map_or(first_count, |count| {
-                count_indexing_shards(count).clamp(first_count, max_count)
+        let required_node_count = limits
+            .filter(|&bytes| bytes > 0)
+            .min()
+            .map_or(0.0, |bytes| {
+                required_bytes as f64 / (bytes as f64 * MEMORY_FRACTION)
             });
+        let reports = self.observation.nodes.values().map(|node| &node.report);
+        let mut core_counts = Vec::from_iter(reports.map(|report| report.core_count));
+        core_counts.retain(|&count| count > 0);
+        core_counts.sort_unstable();
+        let indexing_node_count = core_counts
+            .get(core_counts.len() / 2)
+            .map_or(0.0, |&count| {
+                INDEXING_CORES / (MAX_INDEXING_SHARE * f64::from(count))
+            });
+        let settings = self.map.settings;
+        let preferred_count = match settings.copy_count {
+            Some(copy_count) => node_count / copy_count,
+            None => indexing_node_count.ceil() as u32,
+        };
+        let automatic_count = preferred_count
+            .max(required_node_count.ceil() as u32)
+            .clamp(1, node_count.min(MAX_SHARD_COUNT));
+        let shard_count = settings.shard_count.unwrap_or(automatic_count);
         LayoutChoices {
-            shard_counts: first_count..=last_count,
-            policy: settings.placement,
             allows_overlap: required_node_count * f64::from(MAX_OVERLAP_FACTOR)
-                <= first_count.into(),
-            core_count: core_count.unwrap_or(1),
+                <= shard_count.into(),
+            ..LayoutChoices::new(shard_count, settings.placement)
         }
     }
 
@@ -253,12 +272,19 @@ impl Round<'_> {
     fn find_training_reason(
         &mut self,
         active: &LayoutSummary,
-        max_shard_count: u32,
+        shard_count: u32,
     ) -> Option<(&'static str, bool)> {
         let lifetime = self.timers.measure(Condition::Active(active.id));
-        let min_row_count = count_min_training_rows(active.placement, max_shard_count)?;
         let collections = &self.observation.collections;
-        let full_sample_count = count_sample_rows(max_shard_count) as u64;
+        if lifetime >= MIN_LAYOUT_LIFETIME
+            && collections
+                .iter()
+                .any(|collection| collection.has_outdated_placement)
+        {
+            return Some(("the cluster was upgraded", true));
+        }
+        let min_row_count = count_min_training_rows(active.placement, shard_count)?;
+        let full_sample_count = count_sample_rows(shard_count) as u64;
         let grown_collections = collections.iter().filter(|collection| {
             let trained = active.trained_collections.get(&collection.id);
             collection.row_count >= min_row_count
@@ -283,12 +309,16 @@ impl Round<'_> {
         let largest_count = shard_sizes.clone().max().unwrap_or(0);
         // With overlap the shards have more rows than the collections.
         let mean_count = row_count.max(shard_sizes.sum()) as f64 / f64::from(active.shard_count);
+        let has_excess_overlap = active.has_neighborhoods()
+            && is_imbalanced(mean_count, row_count as f64 / f64::from(active.shard_count));
         let is_imbalanced =
             active.has_neighborhoods() && is_imbalanced(largest_count as f64, mean_count);
         let (reason, min_lifetime) = if grown_count.is_some() {
             (GROWTH_REASON, Duration::ZERO)
         } else if is_imbalanced {
             ("the shards are uneven", MIN_LAYOUT_LIFETIME)
+        } else if has_excess_overlap {
+            ("too many rows are in several shards", MIN_LAYOUT_LIFETIME)
         } else if collections.iter().any(|collection| collection.has_drifted) {
             ("the vectors have drifted", MIN_LAYOUT_LIFETIME)
         } else {

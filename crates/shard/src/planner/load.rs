@@ -13,6 +13,8 @@ const MIN_WINDOW: Duration = Duration::from_secs(60);
 const IDLE_WINDOW: Duration = Duration::from_secs(3);
 /// A shard that needs longer for its searches is not hot.
 const MAX_WINDOW: Duration = Duration::from_secs(120);
+/// Nodes above this CPU load shed searches, so their counts show their capacity instead of the demand.
+const SATURATED_BUSY_PERCENT: u32 = 85;
 
 /// Keeps the last measurement while the cluster is idle, so a pause in the traffic moves nothing.
 #[derive(Default)]
@@ -43,6 +45,14 @@ impl LoadMeter {
             };
         }
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let live_nodes = observation.nodes.values().filter(|node| node.is_live());
+        let saturated_nodes = live_nodes
+            .clone()
+            .filter(|node| node.report.busy_percent >= SATURATED_BUSY_PERCENT);
+        if 3 * saturated_nodes.count() > 2 * live_nodes.count() && self.is_informed {
+            self.window_start += elapsed;
+            return;
+        }
         let shards = observation.summarize_shards(active);
         for (count, shard) in self.search_counts.iter_mut().zip(shards) {
             *count += shard.searches_per_second * elapsed.as_secs_f64();

@@ -1,4 +1,8 @@
 //! Brings the map's nodes and copy states up to date with the reports.
+//!
+//! A node that names no replica joins the smallest one in its zone. While its zone has none it
+//! joins one elsewhere. It returns with its copies once its zone has a replica, provided that the
+//! other replica's own zone can hold that replica's required copies.
 
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
@@ -24,6 +28,10 @@ impl Round<'_> {
             .values()
             .filter(|node| node.is_live());
         let mut reports: Vec<_> = live_nodes.map(|node| &*node.report).collect();
+        for report in reports.extract_if(.., |report| report.has_left) {
+            let has_left = |node: &IndexNode| node.id == report.node_id && node.is_drained();
+            self.map.nodes.retain(|node| !has_left(node));
+        }
         // The nodes that name their replica are counted before the others are distributed.
         reports.sort_by_key(|report| report.replica.is_none());
         for report in reports {
@@ -57,11 +65,14 @@ impl Round<'_> {
         });
         let smallest_replica = || {
             let key = |replica| replica_sizes.get(&replica).copied().unwrap_or(0);
-            (log_nodes.iter())
+            log_nodes
+                .iter()
                 .min_by_key(|node| (node.zone != report.zone, key(node.replica)))
                 .map(|node| node.replica)
         };
-        let Some(replica) = (report.replica.filter(is_member))
+        let Some(replica) = report
+            .replica
+            .filter(is_member)
             .or(kept_replica.map(|node| node.replica).filter(is_member))
             .or_else(smallest_replica)
         else {
@@ -120,7 +131,10 @@ impl Round<'_> {
                 || self.measure_silence(node) >= FORGET_TIMEOUT
                     && node.copies.iter().all(|copy| is_replaced(copy.key))
         };
-        let obsolete: Vec<_> = (self.map.nodes.iter())
+        let obsolete: Vec<_> = self
+            .map
+            .nodes
+            .iter()
             .map(|node| node.is_down && is_obsolete(node))
             .collect();
         let mut obsolete = obsolete.into_iter();

@@ -45,7 +45,9 @@ impl NodeObservation {
     }
 
     pub(crate) fn find_copy(&self, key: ShardKey) -> Option<&CopyReport> {
-        (self.report.copies.iter())
+        self.report
+            .copies
+            .iter()
             .find(|copy| copy.layout == key.layout && copy.shard == key.shard)
     }
 }
@@ -64,6 +66,8 @@ pub(crate) struct CollectionObservation {
     pub vector_file_bytes: u64,
     /// Whether its rows no longer fit the cells of the active layout.
     pub has_drifted: bool,
+    /// Whether its active placement lacks a hub detector that the cluster version allows.
+    pub has_outdated_placement: bool,
 }
 
 /// The rows and the searches of one shard.
@@ -107,7 +111,10 @@ impl Observation {
         let Some(active) = &map.active else { return 0 };
         let totals =
             self.list_reported_totals(map, |copy| copy.is_ready || copy.layout != active.id);
-        let index_sizes = (self.nodes.values().flat_map(|node| &node.report.copies))
+        let index_sizes = self
+            .nodes
+            .values()
+            .flat_map(|node| &node.report.copies)
             .filter(|copy| copy.is_ready && copy.layout == active.id)
             .map(|copy| copy.attribute_index_bytes);
         let shard_count = u64::from(active.shard_count);

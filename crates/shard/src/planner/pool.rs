@@ -76,7 +76,8 @@ impl Pool<'_> {
 
     /// Returns whether every copy serves and stays.
     pub(super) fn is_stable(&self) -> bool {
-        (self.nodes.iter())
+        self.nodes
+            .iter()
             .flat_map(|node| &self.map_nodes[node.map_index].copies)
             .all(|copy| copy.state == CopyState::Serving && !copy.is_outgoing)
     }
@@ -85,9 +86,13 @@ impl Pool<'_> {
     pub(super) fn is_first_copy_building(&self, shard: usize) -> bool {
         let key = self.get_key(shard);
         let list_replicas = |state| {
-            (self.map_nodes.iter().filter(|node| !node.is_down))
+            self.map_nodes
+                .iter()
+                .filter(|node| !node.is_down)
                 .filter(move |node| {
-                    (node.copies.iter()).any(|copy| copy.key == key && copy.state == state)
+                    node.copies
+                        .iter()
+                        .any(|copy| copy.key == key && copy.state == state)
                 })
                 .map(|node| node.replica)
         };

@@ -41,7 +41,8 @@ impl Round<'_> {
         previous_counts: &[usize],
     ) -> bool {
         let list_protected_shards = |node: &IndexNode| -> Vec<usize> {
-            (node.copies.iter())
+            node.copies
+                .iter()
                 .filter(|copy| copy.key.layout == active.id && copy.state == CopyState::Serving)
                 .map(|copy| copy.key.shard as usize)
                 .filter(|&shard| !is_idle[shard])
@@ -85,7 +86,8 @@ impl Round<'_> {
     fn is_building(&mut self, index: usize, copy_count: usize, next: &LayoutSummary) -> bool {
         let node = &self.map.nodes[index];
         let observed = self.observation.find_live_node(&node.id);
-        let row_count = (node.copies[..copy_count].iter())
+        let row_count = node.copies[..copy_count]
+            .iter()
             .filter(|copy| copy.key.layout == next.id && copy.state == CopyState::Building)
             .map(|copy| observed.and_then(|node| node.find_copy(copy.key)))
             .map(|report| report.map_or(0, |report| report.row_count))

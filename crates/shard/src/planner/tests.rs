@@ -42,9 +42,11 @@ struct Cluster {
     search_rates: Vec<f32>,
     activity: Option<String>,
     core_count: u32,
+    busy_percent: u32,
     /// The memory that a node reports for each of its copies.
     used_bytes_per_copy: u64,
     attribute_index_bytes_per_copy: u64,
+    rows_per_copy: u64,
     /// The nodes that take ten times `BUILD_TIME` to build a copy.
     slow_nodes: HashSet<String>,
     can_reuse_memory: bool,
@@ -96,6 +98,7 @@ impl Cluster {
             has_overlap: false,
             vector_file_bytes: 0,
             has_drifted: false,
+            has_outdated_placement: false,
         }];
     }
 
@@ -144,6 +147,7 @@ impl Cluster {
                 shard: key.shard,
                 is_ready: ready_at <= self.now && !node.is_stuck,
                 attribute_index_bytes: self.attribute_index_bytes_per_copy,
+                row_count: self.rows_per_copy,
                 ..CopyReport::default()
             });
             let observed = NodeObservation {
@@ -157,6 +161,7 @@ impl Cluster {
                     memory_limit_bytes: node.memory_limit_bytes,
                     memory_used_bytes: self.used_bytes_per_copy * node.copies.len() as u64,
                     core_count: self.core_count,
+                    busy_percent: self.busy_percent,
                     can_reuse_memory: self.can_reuse_memory,
                     ..IndexNodeReport::default()
                 }),
@@ -190,7 +195,8 @@ impl Cluster {
         self.send_heartbeats();
         let was_searchable = self.is_searchable();
         let decision =
-            (self.planner).decide(&self.map, &self.observation, self.now - self.elected_at);
+            self.planner
+                .decide(&self.map, &self.observation, self.now - self.elected_at);
         self.map_count += usize::from(decision.map != self.map);
         (self.map, self.activity) = (decision.map, decision.activity);
         if let Some(request) = decision.layout_request {
@@ -219,7 +225,7 @@ impl Cluster {
         });
         LayoutSummary {
             id: self.now.as_millis() as u64,
-            shard_count: *request.choices.shard_counts.end(),
+            shard_count: request.choices.shard_count,
             placement: request.choices.policy,
             rebalance_count: request.rebalance_count,
             trained_collections: trained_collections.collect(),
@@ -270,22 +276,27 @@ impl Cluster {
 
 #[test]
 fn a_thousand_nodes_join_in_a_few_maps_and_get_replicas_in_their_zones() {
-    let mut cluster = Cluster::new(12, None, None);
-    for _ in 0..4 {
-        cluster.add_nodes(252);
-        cluster.run_round();
+    for (shard_count, expected_count, expected_copies) in
+        [(None, 2, 42..=42), (Some(10), 10, 8..=9)]
+    {
+        let mut cluster = Cluster::new(12, shard_count, None);
+        cluster.core_count = 1;
+        for _ in 0..4 {
+            cluster.add_nodes(252);
+            cluster.run_round();
+        }
+        cluster.wait_until_settled();
+        assert!(cluster.map_count <= 8, "{} maps", cluster.map_count);
+        assert_eq!(cluster.built_copy_count, 1008);
+        assert_eq!(cluster.list_node_sizes(), [1].into());
+        for replica in 0..12 {
+            let counts = cluster.count_copies(replica);
+            assert_eq!(counts.len(), expected_count);
+            assert!(counts.iter().all(|count| expected_copies.contains(count)));
+        }
+        let is_in_zone = |node: &IndexNode| node.zone == format!("z{}", node.replica % 3);
+        assert!(cluster.map.nodes.iter().all(is_in_zone));
     }
-    cluster.wait_until_settled();
-    assert!(cluster.map_count <= 8, "{} maps", cluster.map_count);
-    assert_eq!(cluster.built_copy_count, 1008);
-    assert_eq!(cluster.list_node_sizes(), [1].into());
-    for replica in 0..12 {
-        let counts = cluster.count_copies(replica);
-        assert_eq!(counts.len(), 10);
-        assert!(counts.iter().all(|count| (8..=9).contains(count)));
-    }
-    let is_in_zone = |node: &IndexNode| node.zone == format!("z{}", node.replica % 3);
-    assert!(cluster.map.nodes.iter().all(is_in_zone));
 }
 
 #[test]
@@ -325,7 +336,9 @@ fn a_new_leader_without_reports_marks_no_node_down() {
     let mut cluster = Cluster::start(2, 2, None);
     cluster.change_leader();
     cluster.observation.nodes.clear();
-    let decision = (cluster.planner).decide(&cluster.map, &cluster.observation, ROUND_INTERVAL);
+    let decision = cluster
+        .planner
+        .decide(&cluster.map, &cluster.observation, ROUND_INTERVAL);
     assert_eq!(decision.map, cluster.map);
 }
 
@@ -378,9 +391,10 @@ fn new_nodes_take_copies_from_crowded_ones() {
 }
 
 #[test]
-fn the_shard_count_follows_the_nodes_and_the_operator() {
+fn further_nodes_become_copies_unless_the_operator_sets_the_counts() {
     let mut cluster = Cluster::new(3, None, None);
-    for (added_count, expected_shard_count) in [(6, 1), (21, 1), (3, 2), (24, 2), (6, 3)] {
+    cluster.core_count = 1;
+    for (added_count, expected_shard_count) in [(3, 1), (3, 2), (24, 2), (30, 2)] {
         cluster.add_nodes(added_count);
         cluster.wait_until_settled();
         assert_eq!(cluster.get_active().shard_count, expected_shard_count);
@@ -411,8 +425,8 @@ fn the_automatic_shard_count_leaves_memory_for_two_layouts_and_the_vector_files(
 }
 
 #[test]
-fn training_may_choose_more_shards_only_for_small_nodes_and_its_choice_stays() {
-    for (core_count, expected) in [(1, 4), (2, 2), (8, 1)] {
+fn only_one_core_nodes_divide_the_indexing() {
+    for (core_count, expected) in [(1, 2), (2, 1), (8, 1)] {
         let mut cluster = Cluster::new(3, None, None);
         cluster.core_count = core_count;
         cluster.set_collection(1_000_000, GIB);
@@ -433,11 +447,11 @@ fn replicas_give_their_odd_nodes_to_different_shards() {
 }
 
 #[test]
-fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
+fn hot_shards_get_the_nodes_of_cold_ones_and_keep_them_while_idle() {
     for (node_count, copy_count, expected) in [
         (8, None, [5, 1, 1, 1]),
-        (8, Some(1), [3, 1, 1, 1]),
-        (4, None, [4, 1, 1, 1]),
+        (8, Some(1), [1; 4]),
+        (4, None, [1; 4]),
     ] {
         let mut cluster = Cluster::start(node_count, 4, copy_count);
         cluster.search_rates = vec![7000.0, 1000.0, 1000.0, 1000.0];
@@ -458,8 +472,35 @@ fn hot_shards_get_copies_from_spare_or_cold_nodes_and_keep_them_while_idle() {
 }
 
 #[test]
+fn a_small_difference_in_searches_moves_nodes_of_only_some_replicas() {
+    let mut cluster = Cluster::new(12, Some(2), None);
+    cluster.add_nodes(96);
+    cluster.wait_until_settled();
+    cluster.search_rates = vec![60_000.0, 40_000.0];
+    cluster.run_for(300);
+    let counts = Vec::from_iter((0..12).map(|replica| cluster.count_copies(replica)[0]));
+    assert!(counts.iter().all(|count| (4..=5).contains(count)));
+    assert_eq!(counts.iter().sum::<usize>(), 51);
+}
+
+#[test]
+fn the_searches_of_saturated_nodes_move_nothing() {
+    let mut cluster = Cluster::start(6, 2, None);
+    cluster.search_rates = vec![7000.0, 3000.0];
+    // The first replica rounds its share of 4.2 nodes up.
+    for (busy_percent, expected) in [(100, [[3, 3]; 3]), (70, [[5, 1], [4, 2], [4, 2]])] {
+        cluster.busy_percent = busy_percent;
+        cluster.run_for(240);
+        assert_eq!(
+            [0, 1, 2].map(|replica| cluster.count_copies(replica)),
+            expected
+        );
+    }
+}
+
+#[test]
 fn a_short_burst_on_one_shard_moves_nothing() {
-    let mut cluster = Cluster::start(3, 3, None);
+    let mut cluster = Cluster::start(6, 3, None);
     let map_count = cluster.map_count;
     for (hot_rate, seconds) in [(1000.0, 20), (2000.0, 10), (1000.0, 120)] {
         cluster.search_rates = vec![hot_rate, 1000.0, 1000.0];
@@ -469,20 +510,20 @@ fn a_short_burst_on_one_shard_moves_nothing() {
 }
 
 #[test]
-fn hot_shards_are_relieved_in_one_replica_at_a_time() {
-    let mut cluster = Cluster::start(3, 3, None);
+fn nodes_are_reassigned_in_one_replica_at_a_time() {
+    let mut cluster = Cluster::start(6, 3, None);
     cluster.search_rates = vec![3000.0, 1000.0, 1000.0];
     for _ in 0..240 {
         cluster.run_for(1);
-        let building_nodes = cluster
-            .map
-            .nodes
-            .iter()
-            .filter(|node| (node.copies.iter()).any(|copy| copy.state == CopyState::Building));
+        let building_nodes = cluster.map.nodes.iter().filter(|node| {
+            node.copies
+                .iter()
+                .any(|copy| copy.state == CopyState::Building)
+        });
         let replicas: HashSet<_> = building_nodes.map(|node| node.replica).collect();
         assert!(replicas.len() <= 1, "{replicas:?} are building");
     }
-    assert!((0..3).all(|replica| cluster.count_copies(replica)[0] > 1));
+    assert!((0..3).all(|replica| cluster.count_copies(replica)[0] > 2));
 }
 
 #[test]
@@ -491,10 +532,28 @@ fn uneven_searches_level_out_in_a_large_replica() {
     let rates = Vec::from_iter((1..=28).map(|rank| 30_000.0 / (rank as f32).sqrt()));
     cluster.search_rates = rates.clone();
     cluster.run_for(120);
-    let copy_rates =
-        (rates.iter().zip(cluster.count_copies(0))).map(|(rate, count)| rate / count as f32);
-    let peak_ratio = copy_rates.fold(0.0, f32::max) * 84.0 / rates.iter().sum::<f32>();
-    assert!(peak_ratio < 1.25, "{peak_ratio}");
+    // Clients use the copies of all replicas, or of the two that a zone outage leaves.
+    for (replicas, max_ratio) in [
+        (&[0, 1, 2][..], 1.25),
+        (&[0, 1], 1.3),
+        (&[0, 2], 1.3),
+        (&[1, 2], 1.3),
+    ] {
+        let counts = Vec::from_iter(
+            replicas
+                .iter()
+                .map(|&replica| cluster.count_copies(replica)),
+        );
+        let copy_rates = rates.iter().enumerate().map(|(shard, rate)| {
+            rate / counts.iter().map(|counts| counts[shard]).sum::<usize>() as f32
+        });
+        let mean_rate = rates.iter().sum::<f32>() / (84 * replicas.len()) as f32;
+        let peak_ratio = copy_rates.fold(0.0, f32::max) / mean_rate;
+        assert!(
+            peak_ratio < max_ratio,
+            "{peak_ratio} on replicas {replicas:?}"
+        );
+    }
     assert!(
         cluster.built_copy_count < 252 * 3 / 2,
         "{}",
@@ -535,6 +594,30 @@ fn growth_and_drift_each_cause_one_new_layout() {
     cluster.observation.collections[0].has_drifted = false;
     cluster.run_for(600);
     assert_eq!(cluster.built_copy_count, 36);
+}
+
+#[test]
+fn an_outdated_placement_is_replaced_within_a_minute() {
+    let mut cluster = Cluster::start(4, 4, None);
+    cluster.set_collection(100_000, GIB);
+    cluster.wait_until_settled();
+    cluster.observation.collections[0].has_outdated_placement = true;
+    cluster.change_leader();
+    cluster.run_for(61);
+    assert!(cluster.map.next.is_some(), "{:?}", cluster.activity);
+}
+
+#[test]
+fn many_hubs_cause_a_new_layout_and_trained_overlap_does_not() {
+    let mut cluster = Cluster::start(2, 2, None);
+    cluster.set_collection(100_000, GIB);
+    cluster.wait_until_settled();
+    let layout_id = cluster.get_active().id;
+    for (rows_per_copy, is_replaced) in [(70_000, false), (80_000, true)] {
+        cluster.rows_per_copy = rows_per_copy;
+        cluster.run_for(120);
+        assert_eq!(cluster.get_active().id != layout_id, is_replaced);
+    }
 }
 
 #[test]

@@ -107,19 +107,22 @@ impl Calibration {
         self.mean_limit = self.histogram.find_limit(self.max_missed_share);
 
         // Every search asks its nearest shard.
-        let asked_limit =
-            (shards.iter().min()).map_or(self.mean_limit, |&shard| shard.max(self.mean_limit));
+        let asked_limit = shards
+            .iter()
+            .min()
+            .map_or(self.mean_limit, |&shard| shard.max(self.mean_limit));
         let is_skipped = |shard: &ShardDistance| *shard > asked_limit;
         if let Some(shard) = shards.iter().copied().filter(is_skipped).min() {
             self.nearest_skipped.add_search([shard].into_iter());
             self.skipped_hits.add_search(
-                (hits.iter())
+                hits.iter()
                     .map(|&hit| Some(hit).filter(is_skipped).unwrap_or(ShardDistance::MIN)),
             );
             self.nearest_skipped.limit_searches(MAX_SAMPLE_COUNT);
             self.skipped_hits.limit_searches(MAX_SAMPLE_COUNT);
         }
-        self.limit = (self.skipped_hits)
+        self.limit = self
+            .skipped_hits
             .find_conditional_limit(&self.nearest_skipped, MAX_CONDITIONAL_MISSED_SHARE)
             .max(self.mean_limit);
     }

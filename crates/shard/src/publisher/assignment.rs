@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tidegate_core::CollectionId;
 use tidegate_kernels::{SegmentedArray, prefetch};
 use tidegate_placement::RowShards;
-use tidegate_store::{ChangeBatch, Row, Snapshot, TableView};
+use tidegate_store::{ChangeBatch, Row, Slot, Snapshot, TableView};
 
 use crate::{Layout, MAX_SHARD_COUNT};
 
@@ -113,26 +113,27 @@ pub(super) struct TableAssignment {
 
 impl TableAssignment {
     #[inline]
-    fn get_entry(&self, slot: u32) -> &AtomicU32 {
-        &self.shards.get_row((slot / SLOTS_PER_BLOCK) as usize)[(slot % SLOTS_PER_BLOCK) as usize]
+    fn get_entry(&self, slot: Slot) -> &AtomicU32 {
+        &self.shards.get_row((slot.0 / SLOTS_PER_BLOCK) as usize)
+            [(slot.0 % SLOTS_PER_BLOCK) as usize]
     }
 
     /// Returns the shards of `row`, which is in `slot`.
     #[inline]
-    pub fn get_shards(&self, slot: u32, row: &Row<'_>) -> RowShards {
+    pub fn get_shards(&self, slot: Slot, row: &Row<'_>) -> RowShards {
         load_shards(self.get_entry(slot)).unwrap_or_else(|| self.assign_row(slot, row))
     }
 
     /// Returns each slot of the block `index` with its shards.
     #[inline]
-    pub fn scan_block(&self, index: u32) -> impl Iterator<Item = (u32, Option<RowShards>)> {
+    pub fn scan_block(&self, index: u32) -> impl Iterator<Item = (Slot, Option<RowShards>)> {
         let shards = self.shards.get_row(index as usize).iter().map(load_shards);
-        (index * SLOTS_PER_BLOCK..).zip(shards)
+        (index * SLOTS_PER_BLOCK..).map(Slot).zip(shards)
     }
 
     /// Computes and records the shards of `row`, which is in `slot`.
     #[inline]
-    pub fn assign_row(&self, slot: u32, row: &Row<'_>) -> RowShards {
+    pub fn assign_row(&self, slot: Slot, row: &Row<'_>) -> RowShards {
         let shards = self
             .layout
             .assign_row(self.collection, row.id, || row.vector.read());
@@ -145,8 +146,8 @@ impl TableAssignment {
     pub fn read_rows<'a>(
         &self,
         table: TableView<'a>,
-        slots: impl Iterator<Item = u32> + 'a,
-    ) -> impl Iterator<Item = (u32, Row<'a>)> {
+        slots: impl Iterator<Item = Slot> + 'a,
+    ) -> impl Iterator<Item = (Slot, Row<'a>)> {
         let needs_vector = self
             .layout
             .get_placement(self.collection)
@@ -158,14 +159,14 @@ impl TableAssignment {
         }))
     }
 
-    pub fn clear_slots(&self, slots: &[u32]) {
+    pub fn clear_slots(&self, slots: &[Slot]) {
         for &slot in slots {
             self.get_entry(slot).store(0, Ordering::Relaxed);
         }
     }
 
     #[inline]
-    pub fn prefetch_slot(&self, slot: u32) {
+    pub fn prefetch_slot(&self, slot: Slot) {
         prefetch(std::slice::from_ref(self.get_entry(slot)));
     }
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidegate_core::command::Upsert;
-use tidegate_core::{CollectionId, RowKey, Timestamp};
+use tidegate_core::{RowKey, Timestamp};
 use tidegate_placement::RowShards;
+use tidegate_store::difference::append_record;
 use tidegate_store::{
     CatalogChange, ChangeBatch, Effect, ResolvedChange, Row, Snapshot, Subscription, TableChanges,
     TableView,
@@ -14,22 +14,11 @@ use tidegate_store::{
 use super::assignment::{LayoutAssignment, TableAssignment};
 use super::ring::{Buffer, Segment};
 use crate::Placement;
-use crate::encoding::append_record;
-use crate::guests::GuestChange;
+use crate::overlap::OverlapChange;
 use crate::sketches::{SketchEncoder, SketchRecord};
 
 /// A buffer that grew beyond this in a burst is freed.
 const MAX_IDLE_BUFFER_BYTES: usize = 256 << 10;
-
-/// Returns the change that inserts `row`.
-#[inline]
-pub(super) fn describe_upsert<'a>(collection: CollectionId, row: &Row<'a>) -> ResolvedChange<'a> {
-    ResolvedChange {
-        timestamp: row.commit_timestamp,
-        collection,
-        effect: Effect::Upsert(Upsert::new(row.id, row.vector.read(), row.attributes)),
-    }
-}
 
 /// Collects the next [`Segment`] of one layout.
 pub(super) struct Encoder {
@@ -74,7 +63,10 @@ impl Encoder {
     ) -> Option<()> {
         for event in &batch.catalog_events {
             let effect = match &event.change {
-                CatalogChange::Defined | CatalogChange::Renamed => {
+                CatalogChange::Defined
+                | CatalogChange::Renamed
+                | CatalogChange::AliasesSet
+                | CatalogChange::TextAttributesSet => {
                     Effect::Define(Box::new((*event.collection).clone()))
                 }
                 CatalogChange::Dropped(changes) => {
@@ -142,11 +134,10 @@ impl Encoder {
             if self.is_incomplete {
                 break;
             }
-            self.add_row_change(
-                assignment.get_shards(slot, &row),
-                &row,
-                &describe_upsert(collection, &row),
-            );
+            let shards = assignment.get_shards(slot, &row);
+            row.visit_change(collection, |change| {
+                self.add_row_change(shards, &row, change)
+            });
         }
         add_deletes(self, Timestamp::MAX);
         if !self.is_incomplete && !changes.inserted.is_empty() {
@@ -165,12 +156,14 @@ impl Encoder {
         else {
             return;
         };
-        let keys: Vec<_> = (table.read_rows(changes.inserted.iter().copied()))
+        let keys: Vec<_> = table
+            .read_rows(changes.inserted.iter().copied())
             .map(|(_, row)| RowKey::from_id(row.id))
             .inspect(|&key| table.prefetch_key(key))
             .collect();
         // A row that was live beside a new one has expired in this batch, or is still live.
-        let mut expired_ids: Vec<_> = (table.read_rows(changes.expired.iter().copied()))
+        let mut expired_ids: Vec<_> = table
+            .read_rows(changes.expired.iter().copied())
             .map(|(_, row)| (RowKey::from_id(row.id), row.id))
             .collect();
         expired_ids.sort_unstable();
@@ -181,10 +174,11 @@ impl Encoder {
             .read_rows_with_vectors(changes.inserted.iter().copied())
             .zip(keys)
         {
-            let mut is_ambiguous =
-                (expired_ids[expired_ids.partition_point(|other| other.0 < key)..].iter())
-                    .take_while(|other| other.0 == key)
-                    .any(|other| other.1 != row.id);
+            let mut is_ambiguous = expired_ids
+                [expired_ids.partition_point(|other| other.0 < key)..]
+                .iter()
+                .take_while(|other| other.0 == key)
+                .any(|other| other.1 != row.id);
             table.visit_by_key(key, |other| {
                 is_ambiguous |=
                     other != slot && table.get_row(other).is_some_and(|other| other.id != row.id);
@@ -194,8 +188,9 @@ impl Encoder {
                 collection: changes.collection,
                 timestamp: row.commit_timestamp,
                 shards: (!is_ambiguous).then(|| assignment.get_shards(slot, &row)),
-                sketch: (self.sketch_encoder)
-                    .encode_vector(&neighborhoods.projection, row.vector.read()),
+                sketch: self
+                    .sketch_encoder
+                    .encode_vector(&neighborhoods.projection, &row.vector.read()),
             };
             append_record(buffer, &record);
         }
@@ -208,7 +203,7 @@ impl Encoder {
         self.append(Buffer::Changes(shards.get_home()), change);
         for shard in shards.iter().skip(1) {
             let term = row.compute_checksum_term(change.collection);
-            let guest_change = GuestChange {
+            let overlap_change = OverlapChange {
                 timestamp: change.timestamp,
                 collection: change.collection,
                 term: match change.effect {
@@ -217,7 +212,7 @@ impl Encoder {
                 },
             };
             self.append(Buffer::Changes(shard), change);
-            self.append(Buffer::GuestChanges(shard), &guest_change);
+            self.append(Buffer::OverlapChanges(shard), &overlap_change);
         }
     }
 

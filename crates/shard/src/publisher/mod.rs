@@ -10,6 +10,7 @@
 
 mod assignment;
 mod encoder;
+mod positions;
 mod ring;
 mod snapshot_reader;
 mod snapshots;
@@ -23,16 +24,17 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use rayon::ThreadPoolBuilder;
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterIdentity, ClusterTerm, Error, ErrorCode, Result, Timestamp};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_store::{Snapshot, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use self::assignment::LayoutAssignment;
+use self::positions::CatchUpPositions;
 use self::ring::Ring;
-use self::snapshot_reader::SnapshotReader;
-use self::snapshots::Snapshots;
+pub(crate) use self::snapshot_reader::SnapshotReader;
+pub(crate) use self::snapshots::Snapshots;
 use self::worker::{Message, Worker};
 use crate::{Layout, LayoutId};
 
@@ -43,11 +45,11 @@ const MAX_STALENESS: Duration = Duration::from_millis(1_200);
 
 /// What the publisher needs to know about the log. The methods are those of the replicated log.
 pub trait LogState: Send + Sync + 'static {
-    /// Returns the cluster and the epoch, once the node has them.
-    fn get_cluster_identity(&self) -> Option<ClusterIdentity>;
+    /// Returns the cluster, the epoch and the term of the applied rows, once the node has them.
+    fn get_read_term(&self) -> Option<ClusterTerm>;
 
-    /// Fails with `INVALID_TOKEN` if `timestamp` of `identity` is not in this node's history.
-    fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()>;
+    /// Fails with `INVALID_TOKEN` if `timestamp` of `term` is not in this node's history.
+    fn check_token(&self, term: ClusterTerm, timestamp: Timestamp) -> Result<()>;
 
     /// Returns the lowest timestamp that is proven to be at most `max_staleness` old.
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp>;
@@ -58,6 +60,11 @@ pub trait LogState: Send + Sync + 'static {
 pub struct PublisherOptions {
     /// The size of the recent changes that are kept for each layout.
     pub ring_bytes: usize,
+    /// While a copy catches up, a ring keeps the changes that it lacks up to this many further bytes
+    /// for each row of the store. That must exceed what is written while a snapshot lists a row.
+    pub catch_up_bytes_per_row: usize,
+    /// A copy counts as catching up for this long after a response that left it behind.
+    pub catch_up_timeout: Duration,
     /// The size at which a response ends, if that splits no write.
     pub response_bytes: usize,
     /// The memory of all snapshots that are being sent. One snapshot is always admitted.
@@ -73,6 +80,8 @@ impl Default for PublisherOptions {
     fn default() -> Self {
         Self {
             ring_bytes: 256 << 20,
+            catch_up_bytes_per_row: 64,
+            catch_up_timeout: Duration::from_secs(20),
             response_bytes: 1 << 20,
             snapshot_bytes: 512 << 20,
             max_queued_rows: 2_000_000,
@@ -101,6 +110,7 @@ struct Shared {
     /// The pulls that arrived since the last publication.
     pull_count: AtomicU32,
     snapshots: Snapshots,
+    catch_up_positions: CatchUpPositions,
 }
 
 /// Serves the changes of every shard from a log node's store. Dropping it stops its thread.
@@ -131,6 +141,7 @@ impl Publisher {
         let (subscription, snapshot) = worker::subscribe(&store, &message_sender);
         let shared = Arc::new(Shared {
             snapshots: Snapshots::new(&options),
+            catch_up_positions: CatchUpPositions::new(options.catch_up_timeout),
             options,
             published: RwLock::new(Published {
                 snapshot,
@@ -173,8 +184,15 @@ impl Publisher {
             0 => self.wait_for_changes(&request).await?,
             cursor => self.shared.snapshots.read_page(cursor).await?,
         };
+        let positions = &self.shared.catch_up_positions;
+        match &response.snapshot {
+            Some(page) => positions.record_position(Timestamp(page.timestamp)),
+            None if response.has_more => positions.extend_catch_up(Timestamp(response.timestamp)),
+            None => {}
+        }
         // An epoch may have begun meanwhile.
-        let identity = self.check_history(&request)?;
+        let ClusterTerm { identity, term } = self.check_history(&request)?;
+        response.term = term;
         (response.cluster_id, response.epoch) = (identity.cluster_id, identity.epoch);
         let timestamp = self.shared.published.read().snapshot.get_timestamp();
         let floor = self.log.get_freshness_floor(MAX_STALENESS);
@@ -182,17 +200,18 @@ impl Publisher {
         Ok(response)
     }
 
-    fn check_history(&self, request: &PullChangesRequest) -> Result<ClusterIdentity> {
+    fn check_history(&self, request: &PullChangesRequest) -> Result<ClusterTerm> {
         let timestamp = get_required_timestamp(request);
         if timestamp != Timestamp::ZERO {
             let identity = ClusterIdentity {
                 cluster_id: request.cluster_id,
                 epoch: request.epoch,
             };
-            self.log.check_token(identity, timestamp)?;
+            self.log
+                .check_token(identity.with_term(request.term), timestamp)?;
         }
-        let identity = self.log.get_cluster_identity();
-        identity
+        self.log
+            .get_read_term()
             .ok_or_else(|| Error::new(ErrorCode::NotReady, "the node has not joined a cluster yet"))
     }
 
@@ -200,7 +219,7 @@ impl Publisher {
         self.shared.pull_count.fetch_add(1, Ordering::Relaxed);
         let deadline = Instant::now() + MAX_PULL_WAIT;
         let mut receiver = self.shared.publication_sender.subscribe();
-        let mut can_wait = true;
+        let mut can_wait = !request.is_immediate;
         loop {
             if let Some(result) = self.read_changes(request, can_wait) {
                 return result;
@@ -225,7 +244,7 @@ impl Publisher {
         let stream = published
             .streams
             .get(&layout)
-            .filter(|_| newest >= required);
+            .filter(|_| newest >= required && published.snapshot.is_complete());
         if can_wait && (stream.is_none() || newest == after) {
             return None;
         }
@@ -245,7 +264,7 @@ impl Publisher {
         {
             return Some(Ok(response));
         }
-        let reader = SnapshotReader::new(published.snapshot.clone(), assignment, shard, after);
+        let reader = SnapshotReader::new(published.snapshot.clone(), assignment, request);
         drop(published);
         Some(self.shared.snapshots.start_transfer(reader))
     }

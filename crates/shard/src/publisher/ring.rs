@@ -15,7 +15,7 @@ const MAX_SEGMENT_AGE: Duration = Duration::from_secs(60);
 pub(super) enum Buffer {
     Sketches,
     Changes(u32),
-    GuestChanges(u32),
+    OverlapChanges(u32),
 }
 
 impl Buffer {
@@ -28,7 +28,7 @@ impl Buffer {
         match self {
             Self::Sketches => 0,
             Self::Changes(shard) => 2 * shard as usize + 1,
-            Self::GuestChanges(shard) => 2 * shard as usize + 2,
+            Self::OverlapChanges(shard) => 2 * shard as usize + 2,
         }
     }
 }
@@ -91,15 +91,27 @@ impl Ring {
         self.memory_bytes
     }
 
-    /// Appends `segment`, and evicts the oldest ones beyond `capacity_bytes`.
-    pub fn push(&mut self, segment: Segment, capacity_bytes: usize) {
+    /// Appends `segment`, and evicts the oldest ones beyond `capacity_bytes`. With `catch_up`, the
+    /// segments after its timestamp stay, whatever their age, within its further bytes.
+    pub fn push(
+        &mut self,
+        segment: Segment,
+        capacity_bytes: usize,
+        catch_up: Option<(Timestamp, usize)>,
+    ) {
         let now = segment.creation_time;
         if !segment.bytes.is_empty() {
             self.memory_bytes += segment.get_memory_bytes();
             self.segments.push_back(segment);
         }
         while let Some(oldest) = self.segments.pop_front_if(|oldest| {
-            self.memory_bytes > capacity_bytes || now - oldest.creation_time > MAX_SEGMENT_AGE
+            match catch_up.filter(|&(position, _)| position < oldest.timestamp) {
+                Some((_, extra_bytes)) => self.memory_bytes > capacity_bytes + extra_bytes,
+                None => {
+                    self.memory_bytes > capacity_bytes
+                        || now - oldest.creation_time > MAX_SEGMENT_AGE
+                }
+            }
         }) {
             self.memory_bytes -= oldest.get_memory_bytes();
             self.floor = oldest.timestamp;
@@ -131,8 +143,8 @@ impl Ring {
             size_bytes +=
                 segment.copy_buffer(Buffer::Changes(request.shard), &mut response.changes);
             segment.copy_buffer(
-                Buffer::GuestChanges(request.shard),
-                &mut response.guest_changes,
+                Buffer::OverlapChanges(request.shard),
+                &mut response.overlap_changes,
             );
             if request.needs_sketches {
                 size_bytes += segment.copy_buffer(Buffer::Sketches, &mut response.sketches);

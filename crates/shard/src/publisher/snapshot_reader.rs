@@ -3,16 +3,17 @@
 //! Rows are sent in commit order. The copy can therefore apply, index and checkpoint each page, and
 //! continue from its applied timestamp on another log node.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidegate_core::{CollectionId, Timestamp};
-use tidegate_proto::{PullChangesResponse, SnapshotPage};
-use tidegate_store::{Snapshot, TableView};
+use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
+use tidegate_proto::{PullChangesRequest, PullChangesResponse, SnapshotPage};
+use tidegate_store::difference::append_record;
+use tidegate_store::{Slot, Snapshot, TableView};
 
 use super::assignment::{LayoutAssignment, SLOTS_PER_BLOCK, TableAssignment};
-use super::encoder::describe_upsert;
-use crate::encoding::append_record;
-use crate::guests::GuestChange;
+use crate::Layout;
+use crate::overlap::{OverlapChange, OverlapChecksums};
 
 /// Listing pauses after this long and returns an empty page, so the copy sees that it proceeds.
 const MAX_LISTING_DURATION: Duration = Duration::from_millis(30);
@@ -24,7 +25,7 @@ struct ListedRow {
     /// [`Timestamp::MAX`] for a row that the copy has.
     commit_timestamp: Timestamp,
     table_index: u32,
-    slot: u32,
+    slot: Slot,
 }
 
 struct ListedTable {
@@ -32,14 +33,16 @@ struct ListedTable {
     assignment: TableAssignment,
     block_count: u32,
     /// The checksum of the listed rows whose home is another shard.
-    guest_sum: u64,
+    overlap_sum: u64,
 }
 
-pub(super) struct SnapshotReader {
+pub(crate) struct SnapshotReader {
     snapshot: Snapshot,
     shard: u32,
     shard_count: u32,
     after_timestamp: Timestamp,
+    /// A copy of release 0.3 needs the ids of the rows that it keeps instead.
+    sends_fingerprints: bool,
     tables: Vec<ListedTable>,
     /// The table and the step within it at which listing continues.
     listing_position: (usize, u32),
@@ -50,31 +53,53 @@ pub(super) struct SnapshotReader {
 }
 
 impl SnapshotReader {
-    /// `snapshot` must be a published one, and after `after_timestamp`.
-    pub fn new(
+    /// `snapshot` must be a published one, and after the `after_timestamp` of `request`.
+    pub(super) fn new(
         snapshot: Snapshot,
         assignment: &LayoutAssignment,
-        shard: u32,
-        after_timestamp: Timestamp,
+        request: &PullChangesRequest,
     ) -> Self {
         let list_table = |table: TableView<'_>| ListedTable {
             collection: table.get_collection().id,
             // The table can grow meanwhile, and the assignment must cover these blocks.
             block_count: table.get_slot_count().div_ceil(SLOTS_PER_BLOCK),
             assignment: assignment.get_table(table),
-            guest_sum: 0,
+            overlap_sum: 0,
         };
         Self {
             tables: snapshot.list_tables().map(list_table).collect(),
             snapshot,
-            shard,
+            shard: request.shard,
             shard_count: assignment.layout.get_shard_count(),
-            after_timestamp,
+            after_timestamp: Timestamp(request.after_timestamp),
+            sends_fingerprints: request.max_cluster_version >= ClusterVersion::V4.to_number(),
             listing_position: (0, 0),
             rows: Vec::new(),
             sent_count: 0,
             batch_bytes: 0,
         }
+    }
+
+    /// Reads all rows of `snapshot`, which is from a copy of the requested shard whose overlap rows
+    /// have the checksums `overlap`.
+    pub fn from_copy(
+        snapshot: Snapshot,
+        overlap: &OverlapChecksums,
+        request: &PullChangesRequest,
+    ) -> Self {
+        let assignment = LayoutAssignment::new(Arc::new(Layout::new(request.layout, 1)));
+        let mut reader = Self::new(
+            snapshot,
+            &assignment,
+            &PullChangesRequest {
+                shard: 0,
+                ..*request
+            },
+        );
+        for table in &mut reader.tables {
+            table.overlap_sum = overlap.get_checksum(table.collection);
+        }
+        reader
     }
 
     /// Estimates the size of the list of rows, as if all shards were equally large.
@@ -114,6 +139,7 @@ impl SnapshotReader {
         let snapshot_timestamp = self.snapshot.get_timestamp();
         let tables: Vec<_> = self.snapshot.list_tables().collect();
         let (mut changes, mut retained_rows) = (Vec::new(), Vec::new());
+        let mut retained_fingerprints = Vec::new();
         let timestamp = loop {
             let Some(&listed) = self.rows.get(self.sent_count) else {
                 break snapshot_timestamp;
@@ -123,14 +149,20 @@ impl SnapshotReader {
             let row = tables[listed.table_index as usize].get_row(listed.slot);
             let row = row.expect("a listed row is visible");
             match listed.commit_timestamp {
+                Timestamp::MAX if self.sends_fingerprints => {
+                    retained_fingerprints.push(row.compute_fingerprint())
+                }
                 Timestamp::MAX => append_record(&mut retained_rows, &(collection, row.id)),
-                _ => append_record(&mut changes, &describe_upsert(collection, &row)),
+                _ => row.visit_change(collection, |change| append_record(&mut changes, change)),
             }
             self.sent_count += 1;
-            let size_bytes = changes.len() + retained_rows.len();
+            let size_bytes =
+                changes.len() + retained_rows.len() + size_of_val(&retained_fingerprints[..]);
             // A batch ends between two timestamps. The last one also deletes, at the snapshot's.
             let can_end_batch = listed.commit_timestamp < snapshot_timestamp
-                && (self.rows.get(self.sent_count))
+                && self
+                    .rows
+                    .get(self.sent_count)
                     .is_some_and(|next| next.commit_timestamp > listed.commit_timestamp);
             if can_end_batch && self.batch_bytes + size_bytes >= page_bytes {
                 self.batch_bytes = 0;
@@ -143,24 +175,27 @@ impl SnapshotReader {
         };
         let page = SnapshotPage {
             retained_rows: retained_rows.into(),
+            retained_fingerprints,
             ..Default::default()
         };
-        let guest_tables = (self.tables.iter())
-            .filter(|table| timestamp == snapshot_timestamp && table.guest_sum != 0);
-        let guest_changes = guest_tables.map(|table| {
+        let overlap_tables = self
+            .tables
+            .iter()
+            .filter(|table| timestamp == snapshot_timestamp && table.overlap_sum != 0);
+        let overlap_changes = overlap_tables.map(|table| {
             let mut bytes = Vec::new();
             append_record(
                 &mut bytes,
-                &GuestChange {
+                &OverlapChange {
                     timestamp,
                     collection: table.collection,
-                    term: table.guest_sum,
+                    term: table.overlap_sum,
                 },
             );
             bytes.into()
         });
         PullChangesResponse {
-            guest_changes: guest_changes.collect(),
+            overlap_changes: overlap_changes.collect(),
             changes: vec![changes.into()],
             timestamp: timestamp.0,
             has_more: timestamp != snapshot_timestamp,
@@ -207,7 +242,7 @@ impl SnapshotReader {
             collection,
             assignment,
             block_count,
-            guest_sum,
+            overlap_sum,
         } = &mut self.tables[table_index];
         let table = self
             .snapshot
@@ -232,10 +267,11 @@ impl SnapshotReader {
                 shard_slots.push((slot, shards.get_home()));
             }
         }
-        let guest_slots = (shard_slots.iter())
+        let overlap_slots = shard_slots
+            .iter()
             .filter(|&&(slot, home)| home != self.shard && table.is_visible(slot));
-        for (_, row) in table.read_rows(guest_slots.map(|&(slot, _)| slot)) {
-            *guest_sum = guest_sum.wrapping_add(row.compute_checksum_term(*collection));
+        for (_, row) in table.read_rows(overlap_slots.map(|&(slot, _)| slot)) {
+            *overlap_sum = overlap_sum.wrapping_add(row.compute_checksum_term(*collection));
         }
         self.rows
             .extend(shard_slots.into_iter().filter_map(|(slot, _)| {

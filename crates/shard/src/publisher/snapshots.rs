@@ -1,4 +1,4 @@
-//! The snapshots that a log node is sending, within limits on memory and CPU.
+//! The snapshots that a node is sending, within limits on memory and CPU.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ struct Transfer {
     _memory: OwnedSemaphorePermit,
 }
 
-pub(super) struct Snapshots {
+pub(crate) struct Snapshots {
     /// By cursor, with the time of the last page. Each cursor is valid once, so a lost or repeated
     /// request cannot skip a page.
     transfers: Mutex<HashMap<u64, (Instant, Transfer)>>,
@@ -50,7 +50,7 @@ impl Snapshots {
         let permit_count = (size_bytes / PERMIT_BYTES).min(self.memory_permit_count);
         let permit = Arc::clone(&self.memory).try_acquire_many_owned(permit_count as u32);
         let permit = permit.map_err(|_| {
-            Error::overloaded("the log node is sending too many snapshots", RETRY_DELAY_MS)
+            Error::overloaded("the node is sending too many snapshots", RETRY_DELAY_MS)
         })?;
         Ok(self.add_cursor(
             reader.read_first_page(),
@@ -96,6 +96,10 @@ impl Snapshots {
         self.transfers
             .lock()
             .retain(|_, (time, _)| time.elapsed() < IDLE_TIMEOUT);
+    }
+
+    pub fn remove_all_readers(&self) {
+        self.transfers.lock().clear();
     }
 
     pub fn get_memory_bytes(&self) -> usize {

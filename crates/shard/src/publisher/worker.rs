@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
-use tidegate_store::{ChangeBatch, ChangeListener, Snapshot, Store, Subscription};
+use tidegate_store::{ChangeBatch, ChangeListener, Snapshot, Store, Subscription, TableView};
 
 use super::assignment::LayoutAssignment;
 use super::encoder::Encoder;
@@ -127,10 +127,17 @@ impl Worker {
         }
     }
 
-    /// Returns `None` if the subscription has ended, in which case a reset follows.
+    /// Returns `None` if the subscription has ended or a state transfer has begun.
     fn publish_batches(&mut self, messages: &[Message], is_overloaded: bool) -> Option<()> {
         let pin_batch = |batch: &ChangeBatch| self.subscription.pin_retained_at(batch.timestamp);
-        let batches = messages.iter().filter_map(Message::get_batch);
+        let mut batches = messages.iter().filter_map(Message::get_batch);
+        if !self.shared.published.read().snapshot.is_complete() {
+            // The batches of a state transfer omit versions, so the rings start after them.
+            let timestamp = batches.next_back()?.timestamp;
+            self.subscription.release_through(timestamp);
+            self.restart_streams(self.subscription.pin_retained_at(timestamp)?);
+            return Some(());
+        }
         let batches: Vec<_> = batches
             .map(|batch| Some((batch, pin_batch(batch)?)))
             .collect::<Option<_>>()?;
@@ -164,10 +171,21 @@ impl Worker {
             .map(|encoder| encoder.finish_segment(timestamp))
             .collect();
         let capacity_bytes = self.shared.options.ring_bytes;
+        let catch_up = self
+            .shared
+            .catch_up_positions
+            .find_oldest_position()
+            .map(|position| {
+                let row_count: usize = snapshot.list_tables().map(TableView::get_row_count).sum();
+                (
+                    position,
+                    row_count * self.shared.options.catch_up_bytes_per_row,
+                )
+            });
         let mut published = self.shared.published.write();
         for (stream, segment) in published.streams.values_mut().zip(segments) {
             match segment {
-                Some(segment) => stream.ring.push(segment, capacity_bytes),
+                Some(segment) => stream.ring.push(segment, capacity_bytes, catch_up),
                 None => {
                     tracing::info!(%timestamp, "changes exceed the ring; copies will take snapshots");
                     stream.ring = Ring::new(timestamp);
@@ -184,6 +202,11 @@ impl Worker {
     fn resubscribe(&mut self) {
         let snapshot;
         (self.subscription, snapshot) = subscribe(&self.store, &self.shared.message_sender);
+        self.restart_streams(snapshot);
+    }
+
+    /// Publishes `snapshot` with empty rings.
+    fn restart_streams(&mut self, snapshot: Snapshot) {
         let encoders = std::mem::take(&mut self.encoders).into_values();
         let layouts = encoders
             .map(|encoder| Arc::clone(&encoder.assignment.layout))

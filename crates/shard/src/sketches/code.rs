@@ -37,13 +37,16 @@ pub(crate) struct SketchEncoder {
 impl SketchEncoder {
     pub fn encode_vector(&mut self, projection: &Projection, vector: &[f32]) -> Sketch<'_> {
         center_vector(projection, vector, &mut self.components);
-        let max_magnitude = (self.components.iter()).fold(0.0, |max, value| value.abs().max(max));
+        let max_magnitude = self
+            .components
+            .iter()
+            .fold(0.0, |max, value| value.abs().max(max));
         let step = ((max_magnitude / (MIDDLE_CODE + 0.5)) as f32).max(f32::MIN_POSITIVE);
         let inverse_step = f64::from(step).recip();
         let round = |value: &f64| ((value * inverse_step + MIDDLE_CODE + 0.5) as u8).min(15);
         let (low, high) = self.components.split_at(self.components.len() / 2);
         self.codes.clear();
-        (self.codes).extend(
+        self.codes.extend(
             low.iter()
                 .zip(high)
                 .map(|(low, high)| round(low) | round(high) << 4),
@@ -64,9 +67,9 @@ impl SketchEncoder {
 
 impl Sketch<'_> {
     fn measure_distance(&self, components: &[f64]) -> f64 {
-        (self.sum_terms(components, |rounded, value| {
+        self.sum_terms(components, |rounded, value| {
             (rounded - value) * (rounded - value)
-        }))
+        })
         .sqrt()
     }
 

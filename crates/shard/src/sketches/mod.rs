@@ -3,7 +3,7 @@
 //! Promise P8 requires that they are returned if they beat the k-th hit. So one change stream of each
 //! index node also carries a sketch of every upsert in any shard: its shards, 4 bits for each component,
 //! and the error of that rounding. The sketch bounds the row's score. A log node is asked only if a
-//! sketch is missing or its bound reaches the k-th hit. See `journal/own-row-sketches.md`.
+//! sketch is missing or its bound reaches the k-th hit. See `journal/decisions/shards/own-row-sketches.md`.
 
 mod code;
 mod table;

@@ -10,10 +10,10 @@ use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::{ClusterIdentity, CollectionId, Metric, Result, RowKey, Timestamp};
 use tidegate_kernels::prefetch;
 use tidegate_placement::RowShards;
+use tidegate_store::difference::take_record;
 
 use super::SketchRecord;
 use super::code::CenteredQuery;
-use crate::encoding::take_record;
 use crate::{Layout, LayoutId, Placement};
 
 /// Each record starts with the position of the previous one in its bucket.
@@ -128,7 +128,9 @@ impl SketchTable {
                 bytes = rest;
             }
         }
-        (records.into_iter()).for_each(|(bucket, record)| ring.push_record(bucket, record));
+        records
+            .into_iter()
+            .for_each(|(bucket, record)| ring.push_record(bucket, record));
         (ring.identity, ring.timestamp) = (identity, timestamp);
         Ok(())
     }
@@ -151,7 +153,10 @@ impl SketchTable {
             .map(|&key| ring.prefetch_bucket(key))
             .collect();
         let centered = CenteredQuery::new(&neighborhoods.projection, query.vector);
-        for bytes in (buckets.iter()).filter_map(|&bucket| ring.read_from(ring.buckets[bucket])) {
+        for bytes in buckets
+            .iter()
+            .filter_map(|&bucket| ring.read_from(ring.buckets[bucket]))
+        {
             prefetch(&bytes[..bytes.len().min(RING_BYTES_PER_BUCKET)]);
         }
         let bounds = query.keys.iter().zip(buckets).map(|(&key, bucket)| {

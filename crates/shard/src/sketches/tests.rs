@@ -4,10 +4,10 @@ use tidegate_core::{ClusterIdentity, Metric};
 use tidegate_dataset::Matrix;
 use tidegate_kernels::ExactQuery;
 use tidegate_placement::Projection;
+use tidegate_store::difference::append_record;
 
 use super::code::CenteredQuery;
 use super::*;
-use crate::encoding::append_record;
 use crate::placement::tests::load_rows;
 use crate::{Layout, LayoutChoices, Placement, PlacementPolicy};
 
@@ -31,7 +31,9 @@ pub(crate) fn append_upsert(
         sketch: encoder.encode_vector(&neighborhoods.projection, vector),
     };
     append_record(&mut bytes, &record);
-    (table.append(ClusterIdentity::default(), timestamp, &[bytes.into()])).unwrap();
+    table
+        .append(ClusterIdentity::default(), timestamp, &[bytes.into()])
+        .unwrap();
 }
 
 #[test]
@@ -52,10 +54,10 @@ fn a_bound_reaches_the_true_score_at_any_magnitude_and_excludes_unrelated_rows()
                 max_norm: 1.0,
             };
             let mut perturb = |vector: &[f32], size: f32| -> Vec<f32> {
-                (vector
+                vector
                     .iter()
-                    .map(|value| value + size * scale * rng.random_range(-1.0..1.0)))
-                .collect()
+                    .map(|value| value + size * scale * rng.random_range(-1.0..1.0))
+                    .collect()
             };
             for noise in [0.0, 1e-3, 0.1, 1.0, 10.0].repeat(40) {
                 let row = perturb(&vec![offset; dimension], 1.0);

@@ -59,7 +59,9 @@ impl Topology {
     /// Returns the names of the collections that `layout` places by neighborhood.
     pub fn list_neighborhood_collections(&self, layout: &LayoutSummary) -> Vec<String> {
         let snapshot = self.shared.store.pin_latest();
-        (layout.trained_collections.iter())
+        layout
+            .trained_collections
+            .iter()
             .filter(|(_, trained)| trained.is_neighborhood)
             .filter_map(|(&id, _)| Some(snapshot.get_table(id)?.get_collection().name.clone()))
             .collect()

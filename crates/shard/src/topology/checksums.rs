@@ -2,7 +2,10 @@
 //!
 //! Each row counts in its home shard alone, so the shards' checksums add up to the log's. If the
 //! values that most copies of each shard report do add up, they are proven. Otherwise the log node
-//! computes them from its own rows. See `journal/checksums.md`.
+//! computes them from its own rows. See `journal/decisions/rows/checksums.md`.
+//!
+//! This covers a shard with one or two copies, a wrong majority of copies, and a delete that was sent
+//! to the wrong shard.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use tidegate_log::ChecksumState;
 use tidegate_proto::{CopyReport, ExpectedChecksum, IndexNodeReport, ShardChecksum};
+use tidegate_scheduler::WorkClass;
 use tidegate_store::{ChangeBatch, ChangeListener, ChecksumSample, Snapshot};
 
 use super::{Shared, Topology};
@@ -93,7 +97,9 @@ enum Audit {
 fn audit_shards(shards: &[Vec<u64>], expected_sum: u64) -> Audit {
     let find_majority = |sums: &Vec<u64>| {
         let count_copies = |sum| sums.iter().filter(|&&other| other == sum).count();
-        (sums.iter().copied()).find(|&sum| 2 * count_copies(sum) > sums.len())
+        sums.iter()
+            .copied()
+            .find(|&sum| 2 * count_copies(sum) > sums.len())
     };
     let is_unanimous = |sums: &Vec<u64>| sums.iter().all(|&sum| sum == sums[0]);
     match shards.iter().map(find_majority).collect::<Option<Vec<_>>>() {
@@ -116,7 +122,9 @@ pub(super) async fn run_audits(shared: Arc<Shared>) {
         disputed_layouts.retain(|layout| audit_layout(&shared, layout));
         {
             let mut checksums = shared.checksums.lock();
-            (checksums.proofs).retain(|&id, _| state.find_layout(id).is_some());
+            checksums
+                .proofs
+                .retain(|&id, _| state.find_layout(id).is_some());
             checksums.is_disputed = !disputed_layouts.is_empty();
         }
         let start_time = Instant::now();
@@ -141,7 +149,9 @@ pub(super) async fn run_audits(shared: Arc<Shared>) {
 fn audit_layout(shared: &Shared, layout: &Layout) -> bool {
     let verified = shared.log.get_verified_checksums();
     let nodes: Vec<_> = shared.reports.lock().list(Instant::now()).collect();
-    let copies = (nodes.iter().flat_map(|node| &node.report.copies))
+    let copies = nodes
+        .iter()
+        .flat_map(|node| &node.report.copies)
         .filter(|copy| copy.layout == layout.get_id() && copy.epoch == verified.epoch);
     let mut has_mismatch = false;
     for &sample in verified.samples.iter().take(AUDITED_SAMPLE_COUNT) {
@@ -195,7 +205,9 @@ async fn scan_layout(shared: &Shared, layout: Arc<Layout>) -> Option<Proof> {
     };
     let pinned = tokio::time::timeout(VERIFICATION_TIMEOUT, pin_verified).await;
     let (epoch, sample, snapshot) = pinned.ok()?;
-    let scan = tokio::task::spawn_blocking(move || compute_shard_sums(&snapshot, &layout));
+    let scan = tokio::task::spawn_blocking(move || {
+        WorkClass::Maintenance.run(|| compute_shard_sums(&snapshot, &layout))
+    });
     Some(Proof {
         epoch,
         sample,

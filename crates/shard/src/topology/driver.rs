@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rayon::ThreadPoolBuilder;
 use tidegate_core::{ClusterVersion, CollectionId, Error, Result, RowKey, Timestamp};
 use tidegate_filter::json::JsonText;
+use tidegate_scheduler::WorkClass;
 use tidegate_store::{TableView, has_external_vectors};
 use tokio::task::JoinSet;
 
@@ -68,7 +68,9 @@ impl Term {
         }
         self.check_drift(shared, &state);
         let observation = self.observe_cluster(shared, &state);
-        let decision = (self.planner).decide(&map, &observation, self.started_at.elapsed());
+        let decision = self
+            .planner
+            .decide(&map, &observation, self.started_at.elapsed());
         let is_changed = decision.map != state.map;
         *shared.planner_status.lock() = PlannerStatus {
             map_version: if is_changed { 0 } else { state.version },
@@ -95,7 +97,11 @@ impl Term {
         if let Some(Ok(collections)) = self.drift_check.try_join_next() {
             self.drifted_collections = collections;
         }
-        let active = (state.map.active.as_ref()).and_then(|active| state.find_layout(active.id));
+        let active = state
+            .map
+            .active
+            .as_ref()
+            .and_then(|active| state.find_layout(active.id));
         let Some(layout) = active.filter(|_| state.map.next.is_none()).cloned() else {
             self.drift_check = JoinSet::new();
             self.drifted_collections.clear();
@@ -105,26 +111,35 @@ impl Term {
         if self.drift_checked_at.elapsed() >= DRIFT_CHECK_INTERVAL && self.drift_check.is_empty() {
             self.drift_checked_at = Instant::now();
             let snapshot = shared.store.pin_latest();
-            (self.drift_check).spawn_blocking(move || layout.find_drifted_collections(&snapshot));
+            self.drift_check
+                .spawn_blocking(move || layout.find_drifted_collections(&snapshot));
         }
     }
 
     fn observe_cluster(&self, shared: &Shared, state: &MapState) -> Observation {
+        let active_layout = state.find_layout(state.map.get_active_layout_id());
+        let allows_hubs = shared.allows_hubs();
         let observe_collection = |table: TableView<'_>| {
             let (collection, row_count) = (table.get_collection(), table.get_row_count() as u64);
             let dimension = collection.settings.dimension;
-            let file_bytes_per_row =
-                usize::from(has_external_vectors(dimension)) * dimension * size_of::<f32>();
+            let file_bytes_per_row = usize::from(has_external_vectors(dimension))
+                * collection.settings.get_vector_bytes();
             let (row_bytes, index_bytes) = estimate_row_bytes(table);
             CollectionObservation {
                 id: collection.id,
                 row_count,
                 memory_bytes: row_count * row_bytes,
                 attribute_index_bytes: row_count * index_bytes,
-                has_overlap: (state.layouts.iter())
+                has_overlap: state
+                    .layouts
+                    .iter()
                     .any(|layout| layout.get_placement(collection.id).has_overlap()),
                 vector_file_bytes: row_count * file_bytes_per_row as u64,
                 has_drifted: self.drifted_collections.contains(&collection.id),
+                has_outdated_placement: allows_hubs
+                    && active_layout.is_some_and(|layout| {
+                        layout.get_placement(collection.id).lacks_hub_detector()
+                    }),
             }
         };
         let snapshot = shared.store.pin_latest();
@@ -137,6 +152,10 @@ impl Term {
 }
 
 impl Shared {
+    fn allows_hubs(&self) -> bool {
+        self.log.get_cluster_version() >= ClusterVersion::V4
+    }
+
     pub(super) fn observe_nodes(&self) -> Observation {
         let reports = self.reports.lock();
         let nodes = reports.list(Instant::now());
@@ -149,9 +168,9 @@ impl Shared {
     }
 }
 
-/// Returns the memory that a row of `table` takes on an index node (docs/sizing.md): outside the
+/// Returns the memory that a row of `table` takes on an index node (docs/guides/sizing.md): outside the
 /// attribute index, and in it.
-fn estimate_row_bytes(table: TableView<'_>) -> (u64, u64) {
+pub fn estimate_row_bytes(table: TableView<'_>) -> (u64, u64) {
     const FIXED_BYTES: usize = 220;
     const INDEX_BYTES_PER_VALUE: usize = 24;
     const SAMPLE_ROWS: usize = 64;
@@ -159,7 +178,7 @@ fn estimate_row_bytes(table: TableView<'_>) -> (u64, u64) {
     let vector_bytes = if has_external_vectors(dimension) {
         3 * dimension / 5
     } else {
-        6 * dimension
+        2 * dimension + table.get_collection().settings.get_vector_bytes()
     };
     // Sampling many small collections in every round would take long and change nothing.
     let sample_count = SAMPLE_ROWS.min(table.get_row_count() / 1000);
@@ -169,8 +188,8 @@ fn estimate_row_bytes(table: TableView<'_>) -> (u64, u64) {
         .map(|row| row.1);
     let (mut sample_bytes, mut value_count) = (0, 0);
     for (_, row) in table.read_rows(slots) {
-        sample_bytes += row.id.len() + row.attributes.len();
-        value_count += count_values(row.attributes);
+        sample_bytes += row.id.len() + row.attributes.get_elided().len();
+        value_count += count_values(row.attributes.get_elided());
     }
     let row_bytes = FIXED_BYTES + vector_bytes + sample_bytes / sample_count.max(1);
     let index_bytes = INDEX_BYTES_PER_VALUE * value_count / sample_count.max(1);
@@ -189,19 +208,12 @@ fn count_values(attributes: &str) -> usize {
 }
 
 async fn create_layout(shared: Arc<Shared>, mut request: LayoutRequest) -> Result<LayoutSummary> {
-    request.choices.allows_overlap &= shared.log.get_cluster_version() >= ClusterVersion::V2;
+    request.choices.allows_hubs &= shared.allows_hubs();
     tracing::info!(?request.choices, request.reason, "planning a layout");
     let snapshot = shared.store.pin_latest();
     let train = move || {
         let train = || Layout::train(&snapshot, request.choices.clone());
-        // The other cores keep the log responsive.
-        let thread_count =
-            std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
-        let (layout, trained_collections) =
-            match ThreadPoolBuilder::new().num_threads(thread_count).build() {
-                Ok(pool) => pool.install(train),
-                Err(_) => train(),
-            };
+        let (layout, trained_collections) = WorkClass::Maintenance.get_thread_pool().install(train);
         let summary = LayoutSummary {
             id: layout.get_id(),
             shard_count: layout.get_shard_count(),

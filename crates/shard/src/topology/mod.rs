@@ -26,6 +26,7 @@ use tokio::task::JoinSet;
 
 pub use self::admin::Overview;
 use self::checksums::ShardChecksums;
+pub use self::driver::estimate_row_bytes;
 use self::reports::Reports;
 pub use self::state::MapState;
 use crate::{Layout, Placement};
@@ -118,7 +119,10 @@ impl Topology {
 
     /// Refuses an index node whose `max_cluster_version` is below the cluster's version.
     pub fn check_node_version(&self, max_cluster_version: u32) -> Result<()> {
-        (self.shared.log.get_cluster_version()).check_node(max_cluster_version)
+        self.shared
+            .log
+            .get_cluster_version()
+            .check_node(max_cluster_version)
     }
 
     /// Records an index node's report, and tells it what it needs to serve.
@@ -153,12 +157,19 @@ impl Topology {
         let epoch_starts = log.list_epoch_starts();
         let state = self.get_map();
         let is_map_known = state.version == request.map_version;
+        let now = tidegate_log::host::read_boot_time();
+        let position = log.get_arrival_clock().locate_time(now, now);
+        let position = position.is_anchored().then_some(position);
         Ok(HeartbeatResponse {
+            position_clock_id: position.map(|position| position.clock_id),
+            position_time_ms: position.map_or(0, |position| position.time_ms),
             cluster_id: identity.cluster_id,
-            epoch_starts: (epoch_starts.iter())
+            epoch_starts: epoch_starts
+                .iter()
                 .map(|start| EpochStart {
                     epoch: start.epoch,
                     recovered_timestamp: start.recovered_timestamp.0,
+                    recovered_term: start.recovered_term,
                 })
                 .collect(),
             confirmation: confirmation.map(|(timestamp, age)| Confirmation {
@@ -178,6 +189,9 @@ impl Topology {
             applied_timestamp: store.get_applied_timestamp().0,
             is_cut_off: log.is_cut_off(),
             cluster_version: log.get_cluster_version().to_number(),
+            max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
+            // Read after `applied_timestamp`.
+            version_timestamp: store.get_current_version_timestamp().unwrap_or_default().0,
         })
     }
 
@@ -241,7 +255,9 @@ impl Shared {
     }
 
     fn list_log_nodes(&self) -> Vec<LogNode> {
-        (self.log.list_members().into_iter())
+        self.log
+            .list_members()
+            .into_iter()
             .map(|member| LogNode {
                 replica: member.replica,
                 url: member.url,
@@ -258,8 +274,15 @@ impl Shared {
             .filter(|node| node.age < OVERDUE_REPORT_AGE);
         let recent_ids = BTreeSet::from_iter(recent.map(|node| node.report.node_id.clone()));
         drop(reports);
-        (self.exchanged_at.lock()).is_none_or(|time| now - time >= OVERDUE_REPORT_AGE)
-            || (self.get_state().map.nodes.iter()).any(|node| !recent_ids.contains(&node.id))
+        self.exchanged_at
+            .lock()
+            .is_none_or(|time| now - time >= OVERDUE_REPORT_AGE)
+            || self
+                .get_state()
+                .map
+                .nodes
+                .iter()
+                .any(|node| !recent_ids.contains(&node.id))
     }
 
     /// Waits for the next round of exchanging reports or planning. Reports and maps grow with the

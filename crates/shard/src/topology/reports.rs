@@ -117,7 +117,9 @@ impl Reports {
         now: Instant,
     ) -> bool {
         let is_shared = |copy: &CopyReport| {
-            let peers = (self.entries.values())
+            let peers = self
+                .entries
+                .values()
                 .filter(|entry| {
                     now - entry.sent_at < DOWN_TIMEOUT && entry.report.node_id != report.node_id
                 })
@@ -125,7 +127,9 @@ impl Reports {
                 .filter(|peer| (peer.layout, peer.shard) == (layout, copy.shard) && peer.is_ready);
             2 * peers.clone().filter(|peer| peer.is_behind).count() >= peers.count()
         };
-        let mut lagging = (report.copies.iter())
+        let mut lagging = report
+            .copies
+            .iter()
             .filter(|copy| copy.layout == layout && copy.is_behind)
             .peekable();
         lagging.peek().is_some() && lagging.all(is_shared)
@@ -133,7 +137,7 @@ impl Reports {
 
     /// Forgets the silent nodes that `map` does not list.
     pub(super) fn remove_unlisted(&mut self, map: &ShardMap, now: Instant) {
-        (self.entries)
+        self.entries
             .retain(|id, entry| now - entry.sent_at < DOWN_TIMEOUT || map.find_node(id).is_some());
     }
 
@@ -162,7 +166,9 @@ impl Reports {
 impl Entry {
     fn update(&mut self, report: Arc<IndexNodeReport>, sent_at: Instant) {
         let find_copy = |report: &IndexNodeReport, copy: &CopyReport| {
-            (report.copies.iter())
+            report
+                .copies
+                .iter()
                 .position(|other| (other.layout, other.shard) == (copy.layout, copy.shard))
         };
         let (baseline, window) = (&self.baseline.0, sent_at - self.baseline.1);

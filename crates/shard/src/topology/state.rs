@@ -47,7 +47,8 @@ impl MapState {
                 .unwrap_or_else(|error| exit_on_uninterpretable_entry(error.message));
             Some(Arc::new(layout))
         };
-        let layouts = (map.list_layouts())
+        let layouts = map
+            .list_layouts()
             .filter_map(|summary| {
                 self.find_layout(summary.id)
                     .cloned()

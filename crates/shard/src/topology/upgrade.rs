@@ -21,7 +21,7 @@ pub(super) async fn raise_cluster_version(shared: Arc<Shared>) {
 
 async fn try_raise_version(shared: &Shared) -> Result<()> {
     let (log, deadline) = (&shared.log, Instant::now() + CONFIRMATION_TIMEOUT);
-    let version = log.resolve_cluster_version(deadline).await?;
+    let version = log.get_cluster_version();
     if log.get_leader() != Some(shared.replica) {
         return Ok(());
     }
@@ -31,10 +31,13 @@ async fn try_raise_version(shared: &Shared) -> Result<()> {
     let newer_state = known_state.load_newer(&shared.store.pin_latest());
     let map = &newer_state.as_ref().unwrap_or(&known_state).map;
     let observation = shared.observe_nodes();
-    let limits = (map.nodes.iter()).map(|node| match observation.find_live_node(&node.id) {
-        Some(node) => node.report.get_build().max_cluster_version,
-        None => version.to_number(),
-    });
+    let limits = map
+        .nodes
+        .iter()
+        .map(|node| match observation.find_live_node(&node.id) {
+            Some(node) => node.report.get_build().max_cluster_version,
+            None => version.to_number(),
+        });
     log.raise_cluster_version(limits.min().unwrap_or(u32::MAX))
         .await
 }

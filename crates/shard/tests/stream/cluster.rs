@@ -11,17 +11,22 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidegate_core::{ClusterIdentity, Error, ErrorCode, Metric, Result, RowKey, Timestamp};
+use tidegate_core::{
+    ClusterIdentity, ClusterTerm, Error, ErrorCode, Metric, Result, RowKey, Timestamp,
+};
 use tidegate_index::{EngineOptions, ReadTarget, ReadView, ScanCursor};
-use tidegate_placement::ShardDistance;
+use tidegate_placement::{HubDetector, ShardDistance};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_shard::{
     ChangeSource, HostedShard, HostedShardConfig, Layout, LayoutChoices, LogState, Placement,
     PlacementPolicy, Publisher, PublisherOptions, ShardKey, SketchQuery,
 };
+use tidegate_store::difference::Spool;
 use tidegate_store::{
     ChangeBatch, ChangeListener, Row, Snapshot, Store, StoreOptions, StoreWriter, Subscription,
 };
+
+use crate::commands::generate_vector;
 
 pub const START_MS: u64 = 1_800_000_000_000;
 
@@ -69,11 +74,15 @@ struct SimulatedLog {
 }
 
 impl LogState for SimulatedLog {
-    fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
-        Some(self.history.identity)
+    fn get_read_term(&self) -> Option<ClusterTerm> {
+        Some(self.history.identity.with_term(0))
     }
 
-    fn check_token(&self, identity: ClusterIdentity, timestamp: Timestamp) -> Result<()> {
+    fn check_token(
+        &self,
+        ClusterTerm { identity, .. }: ClusterTerm,
+        timestamp: Timestamp,
+    ) -> Result<()> {
         let own = self.history.identity;
         let is_lost = identity.epoch < own.epoch && timestamp > self.history.recovered_timestamp;
         if identity.cluster_id != own.cluster_id || is_lost {
@@ -83,7 +92,11 @@ impl LogState for SimulatedLog {
     }
 
     fn get_freshness_floor(&self, _max_staleness: Duration) -> Option<Timestamp> {
-        Some((self.reference.get_applied_timestamp()).saturating_sub(self.allowed_lag))
+        Some(
+            self.reference
+                .get_applied_timestamp()
+                .saturating_sub(self.allowed_lag),
+        )
     }
 }
 
@@ -208,6 +221,7 @@ pub struct Cluster {
     pub history_duration: Duration,
     /// How far a log node may trail the log and still be current. Applies to later publishers.
     pub allowed_lag: Duration,
+    skipped_ms: u64,
     history: History,
     options: PublisherOptions,
     /// Applies every batch at once, and retains every version.
@@ -242,6 +256,7 @@ impl Cluster {
             batches: Vec::new(),
             history_duration: Duration::from_secs(3_600),
             allowed_lag: Duration::ZERO,
+            skipped_ms: 0,
             history,
             options,
             reference,
@@ -263,10 +278,16 @@ impl Cluster {
 
     /// Appends a batch to the log, which no log node has applied yet.
     pub fn append(&mut self, commands: Vec<Vec<u8>>) -> Vec<Result<Timestamp>> {
-        let proposed = Timestamp::from_unix_millis(START_MS + self.batches.len() as u64);
+        let proposed =
+            Timestamp::from_unix_millis(START_MS + self.skipped_ms + self.batches.len() as u64);
         let results = self.reference.apply_batch(proposed, &commands);
         self.batches.push((proposed, commands));
         results
+    }
+
+    /// Advances the time that later batches propose.
+    pub fn skip_time(&mut self, duration: Duration) {
+        self.skipped_ms += duration.as_millis() as u64;
     }
 
     /// Appends a command that must succeed, and applies it on every log node.
@@ -302,6 +323,20 @@ impl Cluster {
         self.log_nodes[target].applied_count = self.batches.len();
     }
 
+    /// Gives the log node `target` the state of `source` by the rows that differ.
+    pub fn transfer_difference(&mut self, source: usize, target: usize) {
+        self.apply_log(source);
+        let directory = self.directory.path().join("spool");
+        let store = Arc::clone(self.log_nodes[target].writer.get_store());
+        let source = self.log_nodes[source]
+            .writer
+            .pin_source_state(store.get_applied_timestamp(), Vec::new());
+        Spool::write_difference(&directory, &source, &store).unwrap();
+        let node = &mut self.log_nodes[target];
+        node.writer.apply_spool(&directory, &[], |_, _| {}).unwrap();
+        node.applied_count = self.batches.len();
+    }
+
     /// Starts a publisher with empty rings.
     pub fn restart_publisher(&mut self, index: usize) {
         let store = Arc::clone(self.log_nodes[index].writer.get_store());
@@ -331,7 +366,8 @@ impl Cluster {
         keys
     }
 
-    /// Returns a layout of three shards in which many rows of the collection `name` are guests.
+    /// Returns a layout of three shards in which many rows of the collection `name` are overlap rows
+    /// or hubs.
     pub fn train_overlapping_layout(&self, name: &str) -> Layout {
         let snapshot = self.pin_reference(self.get_timestamp());
         let mut layout = Layout::train(
@@ -345,6 +381,23 @@ impl Cluster {
         };
         let mut neighborhoods = neighborhoods.clone();
         neighborhoods.overlap = Some(ShardDistance::from_share(1e-3));
+        // Random rows often exceed the thresholds from so small a sample.
+        let value_count = 60 * neighborhoods.projection.center.len();
+        let sample = generate_vector(&mut StdRng::seed_from_u64(1), value_count);
+        neighborhoods.hub_detector = Some(HubDetector::train(&neighborhoods, &sample, 3));
+        let table = snapshot.find_table(name).unwrap();
+        let slots = table.scan_by_key(RowKey(0)).map(|row| row.1);
+        let (hubs, others): (Vec<_>, Vec<_>) = table.read_rows(slots).partition(|(_, row)| {
+            neighborhoods
+                .assign_row(row.id, &row.vector.read(), 3)
+                .is_hub()
+        });
+        assert!(
+            hubs.len().min(others.len()) >= 5,
+            "{} hubs, {} other rows",
+            hubs.len(),
+            others.len()
+        );
         layout.set_placement(collection, Placement::Neighborhood(neighborhoods));
         layout
     }
@@ -356,11 +409,24 @@ impl Cluster {
     }
 
     pub fn start_copy(&mut self, key: ShardKey) {
+        let source = Arc::clone(&self.network);
+        self.start_copy_in(key, self.get_copy_directory(key), source);
+    }
+
+    pub fn start_copy_in(
+        &mut self,
+        key: ShardKey,
+        directory: PathBuf,
+        source: Arc<dyn ChangeSource>,
+    ) {
+        let mut layouts = self.layouts.iter();
+        let layout = layouts.find(|layout| layout.get_id() == key.layout);
         let config = HostedShardConfig {
+            shard_count: layout.map_or(1, |layout| layout.get_shard_count()),
             sketch_bytes: 64 << 10,
             key,
-            directory: self.get_copy_directory(key),
-            quarantine_directory: self.get_copy_directory(key).with_extension("diverged"),
+            quarantine_directory: directory.with_extension("diverged"),
+            directory,
             engine_options: EngineOptions {
                 thread_count: 1,
                 exact_scan_bytes: 0,
@@ -368,10 +434,7 @@ impl Cluster {
                 ..EngineOptions::default()
             },
         };
-        self.copies.insert(
-            key,
-            HostedShard::start(config, Arc::clone(&self.network) as _),
-        );
+        self.copies.insert(key, HostedShard::start(config, source));
     }
 
     pub async fn stop_copy(&mut self, key: ShardKey) {
@@ -444,7 +507,7 @@ impl Cluster {
         };
         let collection = table.get_collection();
         let ids = table.read_rows(table.scan_slots()).filter_map(|(_, row)| {
-            let vector = row.vector.read();
+            let vector = &row.vector.read();
             let bound = sketches.bound_rows(SketchQuery {
                 identity: self.history.identity,
                 watermark: timestamp,
@@ -511,7 +574,7 @@ fn collect_rows<'a>(rows: impl Iterator<Item = Row<'a>>) -> Rows {
         let content = (
             row.commit_timestamp,
             row.vector.read().to_vec(),
-            row.attributes.to_owned(),
+            row.attributes.read().into_owned(),
         );
         assert!(
             collected.insert(row.id.to_owned(), content).is_none(),

@@ -28,10 +28,7 @@ pub fn encode<'a>(collection: &'a str, operation: Operation<'a>) -> Vec<u8> {
 }
 
 fn describe_creation<'a>(dimension: usize) -> Operation<'a> {
-    Operation::CreateCollection(CollectionSettings {
-        dimension,
-        metric: Metric::L2,
-    })
+    Operation::CreateCollection(CollectionSettings::new(dimension, Metric::L2))
 }
 
 pub fn encode_creation(dimension: usize) -> Vec<u8> {
@@ -114,6 +111,7 @@ pub fn generate_command(random: &mut StdRng, snapshot: &Snapshot) -> Vec<u8> {
                 write,
                 updates: Vec::from_iter(random.random_bool(0.5).then_some(update)),
                 conditions: vec![Condition {
+                    collection: None,
                     id: &ids[6],
                     commit_timestamp,
                 }],

@@ -3,5 +3,6 @@
 mod cluster;
 mod commands;
 mod model;
+mod relays;
 mod retention;
 mod scenarios;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use tidegate_core::Timestamp;
 use tidegate_filter::Filter;
-use tidegate_index::{ReadTarget, ReadView, SearchQuery};
+use tidegate_index::{IndexSet, ReadTarget, ReadView, SearchQuery};
 use tidegate_shard::{Layout, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History};
@@ -21,15 +21,16 @@ const STEPS_PER_CONVERGENCE: usize = 30;
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 pub fn read_files(directory: &Path) -> Files {
-    let subdirectories = ["rows", "indexes"].map(|name| std::fs::read_dir(directory.join(name)));
-    let paths = subdirectories
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(|entry| entry.unwrap().path());
-    paths
-        .map(|path| (path.clone(), std::fs::read(path).unwrap()))
-        .collect()
+    let mut paths = Vec::from(["rows", "indexes"].map(|name| directory.join(name)));
+    let mut files = Files::new();
+    while let Some(path) = paths.pop() {
+        if let Ok(entries) = std::fs::read_dir(&path) {
+            paths.extend(entries.map(|entry| entry.unwrap().path()));
+        } else if path.exists() {
+            files.insert(path.clone(), std::fs::read(path).unwrap());
+        }
+    }
+    files
 }
 
 pub fn replace_files(directory: &Path, files: &Files) {
@@ -110,6 +111,7 @@ impl Simulation {
             2 | 3 => cluster.restart_publisher(index),
             4..8 if cluster.copies.contains_key(&key) => self.stop_copy(key).await,
             8..30 if !cluster.copies.contains_key(&key) => cluster.start_copy(key),
+            39 => cluster.transfer_difference((index + 1) % LOG_NODE_COUNT, index),
             _ => {}
         }
     }
@@ -177,7 +179,7 @@ impl Simulation {
             .then(|| Filter::parse(&format_team(1)).unwrap());
         let target = ReadTarget::Search {
             collection: name,
-            has_filter: filter.is_some(),
+            indexes: IndexSet::for_vector_search(filter.is_some()),
         };
         let view = self.cluster.open_view(key, target, timestamp);
         let Some((view, mut rows)) =

@@ -57,7 +57,10 @@ async fn a_copy_that_must_not_be_evicted_serves_while_it_waits_for_memory() {
     let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
     let timestamp = cluster.get_timestamp();
     cluster.copies[&key].set_eviction_policy(EvictionPolicy::Never);
-    (cluster.network.is_memory_exhausted).store(true, Ordering::Relaxed);
+    cluster
+        .network
+        .is_memory_exhausted
+        .store(true, Ordering::Relaxed);
     cluster.commit(encode_upserts(10..20, DIMENSION, 0));
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(cluster.check_copy(key, NOTES, timestamp));
@@ -68,7 +71,7 @@ async fn a_copy_that_must_not_be_evicted_serves_while_it_waits_for_memory() {
 async fn a_copy_that_is_low_on_memory_drops_only_a_large_history() {
     let (mut cluster, key) = start_cluster_with_long_history(PublisherOptions::default()).await;
     let timestamp = cluster.get_timestamp();
-    (cluster.network.is_memory_low).store(true, Ordering::Relaxed);
+    cluster.network.is_memory_low.store(true, Ordering::Relaxed);
     for _ in 0..20 {
         cluster.commit(encode_upserts(0..1, DIMENSION, 2));
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -94,7 +97,7 @@ async fn a_copy_that_is_low_on_memory_drops_the_history_of_a_few_large_rows() {
     cluster.commit(encode_upserts(1000..6000, DIMENSION, 1));
     cluster.check_all_copies(NOTES).await;
     assert!(cluster.check_copy(key, NOTES, timestamp));
-    (cluster.network.is_memory_low).store(true, Ordering::Relaxed);
+    cluster.network.is_memory_low.store(true, Ordering::Relaxed);
     wait_until_released(&mut cluster, key, timestamp).await;
 }
 
@@ -179,7 +182,10 @@ async fn a_current_copy_serves_its_last_timestamp_during_a_snapshot() {
 async fn the_last_copy_takes_rows_until_its_memory_is_critical() {
     let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
     cluster.copies[&key].set_eviction_policy(EvictionPolicy::WhenCritical);
-    (cluster.network.is_memory_exhausted).store(true, Ordering::Relaxed);
+    cluster
+        .network
+        .is_memory_exhausted
+        .store(true, Ordering::Relaxed);
     let timestamp = cluster.commit(encode_upserts(10..20, DIMENSION, 0));
     wait_until("the copy has the rows", || {
         assert!(!cluster.copies[&key].is_evicted());
@@ -193,7 +199,7 @@ async fn a_purge_waits_for_a_copy_that_is_loading() {
     let (mut cluster, key) = start_cluster(PublisherOptions::default()).await;
     cluster.stop_copy(key).await;
     cluster.start_copy(key);
-    let purge = cluster.copies[&key].purge_files(cluster.get_timestamp());
+    let purge = cluster.copies[&key].purge_files(cluster.get_timestamp(), Instant::now());
     purge.await.unwrap();
 }
 
@@ -219,7 +225,9 @@ async fn start_cluster_with_loading_index() -> (Cluster, ShardKey, Timestamp) {
     cluster.start_copy(key);
     cluster.check_all_copies(NOTES).await;
     wait_until("all rows are indexed", || {
-        (cluster.copies[&key].get_engine_status()).filter(|status| status.backlog_rows == 0)
+        cluster.copies[&key]
+            .get_engine_status()
+            .filter(|status| status.backlog_rows == 0)
     })
     .await;
     cluster.stop_copy(key).await;
@@ -243,7 +251,7 @@ fn contains_text(path: &Path, text: &str) -> bool {
 #[tokio::test]
 async fn a_purge_waits_for_the_indexes_of_a_loaded_copy() {
     let (cluster, key, timestamp) = start_cluster_with_loading_index().await;
-    let mut purge = Box::pin(cluster.copies[&key].purge_files(timestamp));
+    let mut purge = Box::pin(cluster.copies[&key].purge_files(timestamp, Instant::now()));
     let early_result = tokio::time::timeout(Duration::from_millis(500), &mut purge).await;
     assert!(early_result.is_err(), "{early_result:?}");
     *cluster.network.failure_timestamp.lock() = Timestamp::MAX;
@@ -255,7 +263,7 @@ async fn a_purge_that_times_out_on_the_indexes_still_erases_the_rows() {
     let (cluster, key, timestamp) = start_cluster_with_loading_index().await;
     let (directory, text) = (cluster.get_copy_directory(key), format_team(DELETED_TEAM));
     assert!(contains_text(&directory, &text));
-    let mut purge = Box::pin(cluster.copies[&key].purge_files(timestamp));
+    let mut purge = Box::pin(cluster.copies[&key].purge_files(timestamp, Instant::now()));
     assert!((&mut purge).now_or_never().is_none());
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(600)).await;
@@ -277,7 +285,7 @@ fn a_purge_fails_if_a_copy_does_not_finish_loading() {
         tokio::task::spawn_blocking(move || receiver.recv());
         cluster.start_copy(key);
         tokio::time::pause();
-        let mut purge = Box::pin(cluster.copies[&key].purge_files(Timestamp::ZERO));
+        let mut purge = Box::pin(cluster.copies[&key].purge_files(Timestamp::ZERO, Instant::now()));
         assert!((&mut purge).now_or_never().is_none());
         tokio::time::advance(Duration::from_secs(600)).await;
         let error = purge.now_or_never().unwrap().unwrap_err();

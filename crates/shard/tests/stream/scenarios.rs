@@ -8,6 +8,7 @@ use tidegate_core::command::restore::{RestoreCommit, RestoredCollection, format_
 use tidegate_core::command::{MetadataUpdate, Operation, Upsert, Write};
 use tidegate_core::{ClusterIdentity, Command, RowKey, Timestamp};
 use tidegate_index::{ReadTarget, ViewRefusal};
+use tidegate_proto::PullChangesRequest;
 use tidegate_shard::{Layout, LayoutChoices, PlacementPolicy, PublisherOptions, ShardKey};
 
 use crate::cluster::{Cluster, History, wait_until};
@@ -132,6 +133,69 @@ async fn an_interrupted_snapshot_resumes_and_a_restart_sends_only_the_difference
     cluster.remove_copies().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_ring_keeps_the_changes_during_a_snapshot_within_its_limit() {
+    for (catch_up_bytes_per_row, is_snapshot_repeated) in [(64, false), (1, true)] {
+        let options = PublisherOptions {
+            ring_bytes: 8 << 10,
+            catch_up_bytes_per_row,
+            catch_up_timeout: Duration::from_secs(3_600),
+            ..PublisherOptions::default()
+        };
+        let mut cluster = Cluster::new(1, options, History::default());
+        cluster.commit(encode_creation(DIMENSION));
+        cluster.commit(encode_upserts(0..5_000, DIMENSION, 1));
+        let key = cluster.add_layout(Layout::new(1, 1))[0];
+        cluster.restart_publisher(0);
+        let publisher = cluster.network.links[0].publisher.lock().clone().unwrap();
+        let pull_changes = async |after: Timestamp| loop {
+            let request = PullChangesRequest {
+                layout: key.layout,
+                cluster_id: History::default().identity.cluster_id,
+                after_timestamp: after.0,
+                ..Default::default()
+            };
+            match publisher.pull_changes(request).await {
+                Ok(response) if response.snapshot.is_some() || response.timestamp > after.0 => {
+                    break response;
+                }
+                _ => {}
+            }
+        };
+        let page = pull_changes(Timestamp::ZERO).await.snapshot.unwrap();
+        for start in (0..1_000).step_by(10) {
+            let previous = cluster.get_timestamp();
+            cluster.commit(encode_upserts(start..start + 10, DIMENSION, 2));
+            pull_changes(previous).await;
+        }
+        let response = pull_changes(Timestamp(page.timestamp)).await;
+        assert_eq!(response.snapshot.is_some(), is_snapshot_repeated);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_serves_no_timestamp_that_the_difference_of_its_log_node_has_skipped() {
+    let (mut cluster, keys) =
+        start_cluster(get_small_options(), History::default(), DIMENSION).await;
+    // The pulls that wait on the other log node return nothing.
+    cluster.network.links[1]
+        .is_paused
+        .store(true, Ordering::Relaxed);
+    *cluster.network.links[1].publisher.lock() = None;
+    let timestamps = [0..20, 20..40, 40..60, 0..20].map(|ids| {
+        cluster
+            .append(vec![encode_upserts(ids, DIMENSION, 1)])
+            .remove(0)
+            .unwrap()
+    });
+    cluster.transfer_difference(1, 0);
+    cluster.check_all_copies(NOTES).await;
+    for key in keys {
+        assert!(!cluster.check_copy(key, NOTES, timestamps[1]));
+    }
+    cluster.remove_copies().await;
+}
+
 fn create_version_3_cluster() -> Cluster {
     let mut cluster = Cluster::new(1, get_small_options(), History::default());
     let update = MetadataUpdate {
@@ -148,7 +212,7 @@ async fn run_copy_until_indexed(cluster: &mut Cluster, key: ShardKey) -> u64 {
     cluster.start_copy(key);
     cluster.check_all_copies(NOTES).await;
     let status = wait_until("all rows are indexed", || {
-        (cluster.copies[&key].get_engine_status()).filter(|status| {
+        cluster.copies[&key].get_engine_status().filter(|status| {
             status.is_ready && status.backlog_rows == 0 && status.indexes.len() == 2
         })
     })
@@ -188,6 +252,25 @@ async fn a_crashed_copy_carries_out_a_rebuild_that_follows_its_saved_index() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_with_a_damaged_record_is_replaced() {
+    let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
+    cluster.commit(encode_creation(DIMENSIONS[1]));
+    cluster.commit(encode_upserts(0..300, DIMENSIONS[1], 1));
+    let key = cluster.add_layout(Layout::new(1, 1))[0];
+    run_copy_until_indexed(&mut cluster, key).await;
+    let directory = cluster.get_copy_directory(key);
+    let mut files = read_files(&directory);
+    let (_, records) = files
+        .iter_mut()
+        .find(|(path, _)| path.extension().is_some_and(|name| name == "records"))
+        .unwrap();
+    records[100] ^= 1;
+    replace_files(&directory, &files);
+    cluster.start_copy(key);
+    cluster.check_all_copies(NOTES).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
     let mut cluster = create_version_3_cluster();
     cluster.commit(encode_creation(DIMENSION));
@@ -203,7 +286,7 @@ async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
         cluster.check_all_copies(NOTES).await;
         assert!(std::mem::take(&mut *cluster.network.traffic.lock()).snapshot_count > 0);
         let status = wait_until("all rows are indexed", || {
-            (cluster.copies[&key].get_engine_status()).filter(|status| {
+            cluster.copies[&key].get_engine_status().filter(|status| {
                 status.is_ready && status.backlog_rows == 0 && status.indexes.len() == 2
             })
         })
@@ -220,6 +303,7 @@ async fn a_copy_carries_out_a_rebuild_that_its_snapshot_skips() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn memory_stays_bounded_when_80_copies_start_at_once() {
     let options = PublisherOptions {
+        catch_up_bytes_per_row: 0,
         snapshot_bytes: 256 << 10,
         ..get_small_options()
     };
@@ -309,8 +393,11 @@ async fn a_copy_returns_to_its_restarted_log_node_while_writes_keep_the_other_on
         cluster.append(vec![encode_upserts(id..id + 1, DIMENSION, 1)]);
         cluster.apply_log(1);
         tokio::time::sleep(Duration::from_millis(2)).await;
-        let [own_count, other_count] = [0, 1]
-            .map(|index| (cluster.network.links[index].response_count).swap(0, Ordering::Relaxed));
+        let [own_count, other_count] = [0, 1].map(|index| {
+            cluster.network.links[index]
+                .response_count
+                .swap(0, Ordering::Relaxed)
+        });
         uninterrupted_count = match other_count {
             0 => uninterrupted_count + own_count,
             _ => 0,
@@ -554,7 +641,7 @@ async fn a_purge_waits_for_the_deletes_at_the_end_of_a_snapshot() {
     cluster.start_copy(key);
     let copy = &cluster.copies[&key];
     wait_until("the copy is loaded", || copy.get_engine_status()).await;
-    let mut purge = Box::pin(copy.purge_files(timestamps[0]));
+    let mut purge = Box::pin(copy.purge_files(timestamps[0], Instant::now()));
     let early_result = tokio::time::timeout(Duration::from_secs(2), &mut purge).await;
     assert!(early_result.is_err(), "{early_result:?}");
     *cluster.network.failure_timestamp.lock() = Timestamp::MAX;
@@ -579,7 +666,7 @@ async fn a_copy_carries_out_a_rename_and_a_rebuild_that_its_snapshot_skips() {
     let key = cluster.add_layout(Layout::new(1, 1))[0];
     cluster.start_copy(key);
     wait_until("all rows are indexed", || {
-        (cluster.copies[&key].get_engine_status()).filter(|status| {
+        cluster.copies[&key].get_engine_status().filter(|status| {
             status.is_ready && status.backlog_rows == 0 && status.inserted_rows >= 10_000
         })
     })

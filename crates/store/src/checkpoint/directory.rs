@@ -6,8 +6,10 @@ use std::sync::{Arc, Weak};
 use std::{fs, io};
 
 use arc_swap::ArcSwapOption;
+use tidegate_core::ClusterVersion;
 
 use super::manifest::{FileId, FileKind, Manifest};
+use super::records::PAGE_BYTES;
 use super::{Checkpoint, CheckpointFile};
 use crate::file::{
     FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
@@ -53,6 +55,8 @@ pub(super) struct CheckpointDirectory {
     published: Vec<Weak<Checkpoint>>,
     /// Checkpoints whose commit failed. After a crash, any of them can be the current one.
     uncertain: Vec<Arc<Checkpoint>>,
+    /// The record files that tables read, even if no checkpoint has them yet.
+    pub record_file_ids: Vec<FileId>,
 }
 
 impl CheckpointDirectory {
@@ -86,36 +90,45 @@ impl CheckpointDirectory {
             current,
             published: Vec::new(),
             uncertain: Vec::new(),
+            record_file_ids: Vec::new(),
         };
         Ok((directory, manifest_id))
     }
 
     /// Describes the checkpoint of `manifest`, whose file is in this directory.
-    pub fn describe(&self, id: FileId, manifest: Manifest) -> io::Result<Arc<Checkpoint>> {
+    pub fn describe(&self, id: FileId, manifest: &Manifest) -> io::Result<Arc<Checkpoint>> {
         let manifest_path = id.get_path(FileKind::Manifest, &self.path);
         let manifest_bytes = fs::metadata(&manifest_path)
             .map_err(add_path(&manifest_path))?
             .len();
+        let describe_file = |kind, id: FileId, size| CheckpointFile {
+            name: id.get_name(kind),
+            path: id.get_path(kind, &self.path),
+            size,
+        };
+        let record_files = manifest.record_files.iter().map(|entry| CheckpointFile {
+            name: entry.id.derive_copy_id(id).get_name(FileKind::Records),
+            ..describe_file(
+                FileKind::Records,
+                entry.id,
+                u64::from(entry.page_count) * PAGE_BYTES as u64,
+            )
+        });
         let files = manifest
             .list_files()
-            .map(|(kind, file)| (file.id.get_name(kind), file.summary.size_bytes));
-        let files = files
-            .chain([(id.get_name(FileKind::Manifest), manifest_bytes)])
-            .map(|(name, size)| CheckpointFile {
-                path: self.path.join(&name),
-                name,
-                size,
-            })
+            .map(|(kind, file)| describe_file(kind, file.id, file.summary.size_bytes))
+            .chain(record_files)
+            .chain([describe_file(FileKind::Manifest, id, manifest_bytes)])
             .collect();
         Ok(Arc::new(Checkpoint {
             timestamp: manifest.timestamp,
-            log_state: manifest.log_state,
+            log_state: manifest.log_state.clone(),
             files,
         }))
     }
 
     /// Makes the checkpoint of `manifest`, all of whose files are durable, the current one.
-    pub fn commit(&mut self, id: FileId, manifest: Manifest) -> io::Result<Arc<Checkpoint>> {
+    pub fn commit(&mut self, id: FileId, manifest: &Manifest) -> io::Result<Arc<Checkpoint>> {
         let checkpoint = self.describe(id, manifest)?;
         let name = id.get_name(FileKind::Manifest);
         let path = self.path.join(CURRENT_FILE_NAME);
@@ -141,19 +154,54 @@ impl CheckpointDirectory {
         self.published.iter().map(Weak::strong_count).sum::<usize>() > 1
     }
 
-    /// Moves the files of `manifest` from `source` into this directory, durably.
-    pub fn move_files(&self, source: &Path, id: FileId, manifest: &Manifest) -> io::Result<()> {
+    /// Returns whether a checkpoint before the current one may still be read.
+    pub fn is_superseded_checkpoint_held(&self) -> bool {
+        let mut superseded = self.published.iter().rev().skip(1);
+        superseded.any(|checkpoint| checkpoint.strong_count() > 0)
+    }
+
+    /// Moves the files of `manifest` from `source` into this directory, and commits its checkpoint.
+    /// Where the file system has hard links, a crash before the commit leaves `source` complete.
+    pub fn commit_from(
+        &mut self,
+        source: &Path,
+        mut id: FileId,
+        mut manifest: Manifest,
+    ) -> io::Result<Arc<Checkpoint>> {
         let names = manifest
             .list_files()
             .map(|(kind, file)| file.id.get_name(kind));
-        for name in names.chain([id.get_name(FileKind::Manifest)]) {
-            let path = source.join(&name);
+        let names = names.chain([id.get_name(FileKind::Manifest)]);
+        let mut names = Vec::from_iter(names.map(|name| [name.clone(), name]));
+        for entry in &mut manifest.record_files {
+            let ids = [entry.staged_id.take().unwrap_or(entry.id), entry.id];
+            names.push(ids.map(|id| id.get_name(FileKind::Records)));
+        }
+        for [source_name, name] in &names {
+            let path = source.join(source_name);
+            // A link cannot replace a file of the same name.
+            let link = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
+            let moved_path = fs::hard_link(&path, &link).map_or(&path, |()| &link);
             fs::File::open(&path)
                 .and_then(|file| sync_file(&file))
-                .and_then(|()| fs::rename(&path, self.path.join(&name)))
+                .and_then(|()| fs::rename(moved_path, self.path.join(name)))
                 .map_err(add_path(&path))?;
         }
-        sync_directory(&self.path)
+        sync_directory(&self.path)?;
+        if !manifest.record_files.is_empty() {
+            id = FileId::generate();
+            manifest.write(
+                &id.get_path(FileKind::Manifest, &self.path),
+                ClusterVersion::CURRENT,
+            )?;
+        }
+        let checkpoint = self.commit(id, &manifest)?;
+        self.record_file_ids.clear();
+        for [name, _] in names {
+            // The checkpoint is committed, and the owner of `source` removes what remains.
+            let _ = fs::remove_file(source.join(name));
+        }
+        Ok(checkpoint)
     }
 
     /// Removes the store's files that belong to no checkpoint in use. A failure only wastes space
@@ -170,10 +218,18 @@ impl CheckpointDirectory {
         let published = self.published.iter().filter_map(Weak::upgrade);
         let checkpoints: Vec<_> = published.chain(self.uncertain.iter().cloned()).collect();
         let files = checkpoints.iter().flat_map(|checkpoint| &checkpoint.files);
-        let used_names: HashSet<&str> = files.map(|file| file.name.as_str()).collect();
+        let record_paths = self
+            .record_file_ids
+            .iter()
+            .map(|id| id.get_path(FileKind::Records, &self.path));
+        let used_paths: HashSet<_> = files
+            .map(|file| file.path.clone())
+            .chain(record_paths)
+            .collect();
         let is_obsolete = |name: &&String| {
             let committed_name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
-            FileKind::parse_name(committed_name).is_some() && !used_names.contains(name.as_str())
+            FileKind::parse_name(committed_name).is_some()
+                && !used_paths.contains(&self.path.join(name))
         };
         for name in list_file_names(&self.path)?.iter().filter(is_obsolete) {
             let path = self.path.join(name);

@@ -3,7 +3,7 @@
 //! The cost follows the number of dead rows, whereas compaction would copy the whole segment for one
 //! of them. Four bytes of each changed block are chosen so that the block keeps its CRC-32, so every
 //! checksum in the file and in the manifests stays valid. A redo file makes the writes to one
-//! segment atomic. See `journal/purge.md`.
+//! segment atomic. See `journal/decisions/rows/purge.md`.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,8 +13,10 @@ use std::path::Path;
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
+use super::entry::{ENTRY_HEADER_BYTES, Entry};
 use super::manifest::{BlockRecord, FileId, FileKind};
-use super::segment::{Block, ERASED_TIMESTAMP, RECORD_HEADER_BYTES, decode_record};
+use super::records::PAGE_BYTES;
+use super::segment::{Block, ERASED_TIMESTAMP};
 use crate::file::{
     FileFormat, add_path, create_corruption_error, read_file, sync_directory, sync_file, write_file,
 };
@@ -24,6 +26,9 @@ const REDO_FORMAT: FileFormat = FileFormat {
     magic: *b"TGERASUR",
     version: 1,
 };
+
+/// Bounds the buffer of one write.
+const MAX_PATCHES_PER_WRITE: usize = 256;
 
 /// Appending this many zero bytes maps every state of CRC-32 to itself.
 const CRC_PERIOD_BYTES: u64 = u32::MAX as u64;
@@ -45,10 +50,15 @@ impl Patch {
         }
     }
 
-    fn build_content(&self) -> Vec<u8> {
-        let mut content = self.prefix.clone();
-        content.resize(self.length, 0);
-        content
+    fn get_end(&self) -> u64 {
+        self.offset + self.length as u64
+    }
+
+    /// `content` is the part of the file from `content_offset` on.
+    fn apply(&self, content: &mut [u8], content_offset: u64) {
+        let bytes = &mut content[(self.offset - content_offset) as usize..][..self.length];
+        bytes.fill(0);
+        bytes[..self.prefix.len()].copy_from_slice(&self.prefix);
     }
 }
 
@@ -80,11 +90,15 @@ impl<'a> Erasure<'a> {
         record: &BlockRecord,
         vector_bytes: Option<usize>,
     ) -> io::Result<()> {
+        let mut content = self.read_range(block.offset, block.size_bytes)?;
         let mut patches = match vector_bytes {
-            Some(vector_bytes) => self.list_row_patches(block, record, vector_bytes)?,
+            Some(_) if record.has_vector_records => {
+                self.list_row_patches(block, &content, record, 0)?
+            }
+            Some(vector_bytes) => self.list_row_patches(block, &content, record, vector_bytes)?,
             None => vec![Patch::new(block.offset, block.size_bytes, vec![0; 4])],
         };
-        self.preserve_checksum(&mut patches)?;
+        preserve_checksum(&mut patches, &mut content, block.offset);
         self.patches.extend(patches);
         Ok(())
     }
@@ -92,64 +106,31 @@ impl<'a> Erasure<'a> {
     fn list_row_patches(
         &self,
         block: &Block,
+        content: &[u8],
         record: &BlockRecord,
         vector_bytes: usize,
     ) -> io::Result<Vec<Patch>> {
-        let all_vector_bytes = block.slots.len() * vector_bytes;
-        let mut offset = block.offset + all_vector_bytes as u64;
-        let content = self.read_range(offset, block.size_bytes - all_vector_bytes)?;
-        let (mut records, mut patches) = (&content[..], Vec::new());
+        let (mut entries, mut patches) = (&content[block.slots.len() * vector_bytes..], Vec::new());
         for row_index in 0..block.slots.len() {
-            let start = records;
-            let (timestamp, ..) = decode_record(&mut records).ok_or_else(|| {
+            let (start, offset) = (
+                entries,
+                block.offset + (content.len() - entries.len()) as u64,
+            );
+            let entry = Entry::decode(&mut entries).ok_or_else(|| {
                 let path = self.id.get_path(FileKind::Rows, self.directory);
                 create_corruption_error(&path, format!("the row at offset {offset} is malformed"))
             })?;
-            let length = start.len() - records.len();
-            if !record.is_live(row_index) && timestamp < ERASED_TIMESTAMP {
-                let mut header = start[..RECORD_HEADER_BYTES].to_vec();
+            if !record.is_live(row_index) && entry.commit_timestamp < ERASED_TIMESTAMP {
+                let mut header = start[..ENTRY_HEADER_BYTES].to_vec();
                 header[..8].copy_from_slice(&ERASED_TIMESTAMP.0.to_le_bytes());
-                let vector_offset = block.offset + (row_index * vector_bytes) as u64;
-                patches.push(Patch::new(offset, length, header));
-                patches.push(Patch::new(vector_offset, vector_bytes, Vec::new()));
+                patches.push(Patch::new(offset, start.len() - entries.len(), header));
+                if vector_bytes > 0 {
+                    let vector_offset = block.offset + (row_index * vector_bytes) as u64;
+                    patches.push(Patch::new(vector_offset, vector_bytes, Vec::new()));
+                }
             }
-            offset += length as u64;
         }
         Ok(patches)
-    }
-
-    /// Sets the first four bytes of the first patch, which are zero, so that `patches` together leave
-    /// the CRC-32 of any range that contains them unchanged.
-    ///
-    /// The CRC is linear: a patch changes the state at its end by the difference of the checksums
-    /// of its old and new content. That difference is shifted back to the four bytes, which cancel it.
-    fn preserve_checksum(&self, patches: &mut [Patch]) -> io::Result<()> {
-        let Some(correction_offset) = patches.first().map(|patch| patch.offset) else {
-            return Ok(());
-        };
-        // The reads of a block overlap. It is only advice, so a refusal is ignored.
-        #[cfg(target_os = "linux")]
-        for patch in &*patches {
-            let length = std::num::NonZeroU64::new(patch.length as u64);
-            let _ = rustix::fs::fadvise(
-                &self.file,
-                patch.offset,
-                length,
-                rustix::fs::Advice::WillNeed,
-            );
-        }
-        let mut correction = 0;
-        for patch in &*patches {
-            let old_checksum = crc32fast::hash(&self.read_range(patch.offset, patch.length)?);
-            let difference = old_checksum ^ crc32fast::hash(&patch.build_content());
-            let shift_bytes =
-                CRC_PERIOD_BYTES + correction_offset - (patch.offset + patch.length as u64);
-            let mut hasher = Hasher::new_with_initial(difference);
-            hasher.combine(&Hasher::new_with_initial_len(0, shift_bytes));
-            correction ^= hasher.finalize();
-        }
-        patches[0].prefix[..4].copy_from_slice(&correction.to_le_bytes());
-        Ok(())
     }
 
     fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -170,6 +151,24 @@ impl<'a> Erasure<'a> {
     }
 }
 
+/// Sets the first four bytes of the first patch, which are zero, so that `patches` together leave the
+/// CRC-32 of `content` unchanged, which is at `offset` of the file.
+///
+/// The CRC is linear: the patches change the state at the end by the difference of the checksums of
+/// the old and the new content. That difference is shifted back to the four bytes, which cancel it.
+fn preserve_checksum(patches: &mut [Patch], content: &mut [u8], offset: u64) {
+    let old_checksum = crc32fast::hash(content);
+    patches
+        .iter()
+        .for_each(|patch| patch.apply(content, offset));
+    if let Some(first) = patches.first_mut() {
+        let shift_bytes = CRC_PERIOD_BYTES + first.offset - (offset + content.len() as u64);
+        let mut hasher = Hasher::new_with_initial(old_checksum ^ crc32fast::hash(content));
+        hasher.combine(&Hasher::new_with_initial_len(0, shift_bytes));
+        first.prefix[..4].copy_from_slice(&hasher.finalize().to_le_bytes());
+    }
+}
+
 /// Applies and removes the redo file in `directory`, if there is one. Until then its segment may
 /// fail its checksum.
 pub(super) fn finish_erasure(directory: &Path) -> io::Result<()> {
@@ -177,16 +176,25 @@ pub(super) fn finish_erasure(directory: &Path) -> io::Result<()> {
     if !redo_path.try_exists()? {
         return Ok(());
     }
-    let (id, patches): (FileId, Vec<Patch>) =
+    let (id, mut patches): (FileId, Vec<Patch>) =
         postcard::from_bytes(&read_file(&redo_path, REDO_FORMAT)?)
             .map_err(|error| create_corruption_error(&redo_path, error))?;
     // The write of the redo file may have failed after its rename.
     sync_directory(directory)?;
-    let file = Erasure::open(directory, id)?.file;
-    for patch in patches {
-        file.write_all_at(&patch.build_content(), patch.offset)?;
+    let erasure = Erasure::open(directory, id)?;
+    patches.sort_unstable_by_key(|patch| patch.offset);
+    // The disk writes whole pages, so patches with no page between them share one write.
+    let get_page = |offset| offset / PAGE_BYTES as u64;
+    let runs =
+        patches.chunk_by(|left, right| get_page(right.offset) <= get_page(left.get_end() - 1) + 1);
+    for run in runs.flat_map(|run| run.chunks(MAX_PATCHES_PER_WRITE)) {
+        let (offset, end) = (run[0].offset, run[run.len() - 1].get_end());
+        let mut content = erasure.read_range(offset, (end - offset) as usize)?;
+        run.iter()
+            .for_each(|patch| patch.apply(&mut content, offset));
+        erasure.file.write_all_at(&content, offset)?;
     }
-    sync_file(&file)?;
+    sync_file(&erasure.file)?;
     fs::remove_file(redo_path)?;
     sync_directory(directory)
 }
@@ -209,10 +217,7 @@ mod tests {
             let (store, mut writer) = open_store();
             let upserts = ["a", "b", "c"].map(|id| Upsert::new(id, &[1.0, 2.0], "{}"));
             for operation in [
-                Operation::CreateCollection(CollectionSettings {
-                    dimension: 2,
-                    metric: Metric::L2,
-                }),
+                Operation::CreateCollection(CollectionSettings::new(2, Metric::L2)),
                 Operation::Write(Write {
                     upserts: upserts.into_iter().collect(),
                     ..Write::default()
@@ -229,27 +234,37 @@ mod tests {
             drop((store, writer));
             let mut manifest = Manifest::read(checkpoint.get_manifest_path()).unwrap();
             manifest.segments[0].blocks[0].live_rows = vec![0b010];
-            manifest.write(checkpoint.get_manifest_path()).unwrap();
+            manifest
+                .write(
+                    checkpoint.get_manifest_path(),
+                    tidegate_core::ClusterVersion::CURRENT,
+                )
+                .unwrap();
 
-            let (_, saved_state) = load_checkpoint(directory.path(), &manifest).unwrap();
+            let (_, saved_state) =
+                load_checkpoint(directory.path(), &manifest, &Default::default()).unwrap();
             let (segment, record) = (&saved_state.segments[0], &manifest.segments[0].blocks[0]);
             let mut erasure = Erasure::open(directory.path(), segment.file.id).unwrap();
-            (erasure.add_block(&segment.blocks[0], record, Some(8))).unwrap();
+            erasure
+                .add_block(&segment.blocks[0], record, Some(8))
+                .unwrap();
             erasure.write_redo_file().unwrap();
             for patch in &erasure.patches[..written_count] {
-                let content = patch.build_content();
+                let mut content = vec![0; patch.length];
+                patch.apply(&mut content, patch.offset);
                 erasure.file.write_all_at(&content, patch.offset).unwrap();
             }
 
             let snapshot = open_store().0.pin_latest();
             let table = snapshot.find_table("notes").unwrap();
             let row = table.get_row(table.find_by_id("b").unwrap()).unwrap();
-            assert_eq!(row.vector.read(), [1.0, 2.0]);
-            let (_, saved_state) = load_checkpoint(directory.path(), &manifest).unwrap();
+            assert_eq!(*row.vector.read(), [1.0, 2.0]);
+            let (_, saved_state) =
+                load_checkpoint(directory.path(), &manifest, &Default::default()).unwrap();
             assert_eq!(saved_state.segments[0].blocks[0].erased_row_count, 2);
 
             manifest.segments[0].blocks[0].live_rows = vec![0b011];
-            assert!(load_checkpoint(directory.path(), &manifest).is_err());
+            assert!(load_checkpoint(directory.path(), &manifest, &Default::default()).is_err());
         }
     }
 }

@@ -9,10 +9,11 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use super::directory::find_manifest;
-use super::load::load_checkpoint;
-use super::manifest::{FileId, FileKind, Manifest};
+use super::load::{LoadProgress, load_checkpoint};
+use super::manifest::{FileId, Manifest};
 use super::save::SavedState;
 use crate::Checksum;
+use crate::damage::verify_records;
 use crate::file::sync_directory;
 use crate::state::State;
 
@@ -31,11 +32,15 @@ pub(super) struct StagedCheckpoint {
 impl StagedCheckpoint {
     fn read(
         source: &Path,
+        progress: &LoadProgress,
         verify_rows: impl FnOnce(&[u8], Checksum) -> io::Result<()>,
     ) -> io::Result<Self> {
         let id = find_manifest(source)?;
-        let manifest = Manifest::read(&id.get_path(FileKind::Manifest, source))?;
-        let (state, saved_state) = load_checkpoint(source, &manifest)?;
+        let manifest = Manifest::read_copy(source, id)?;
+        let (state, saved_state) = load_checkpoint(source, &manifest, progress)?;
+        if !manifest.record_files.is_empty() {
+            verify_records(&state)?;
+        }
         verify_rows(&manifest.log_state, state.catalog.compute_checksum())?;
         Ok(Self {
             source: source.to_owned(),
@@ -54,11 +59,11 @@ impl StagedCheckpoint {
     ) -> io::Result<Self> {
         let Some(Ok(relative_path)) = directory.parent().map(|parent| source.strip_prefix(parent))
         else {
-            return Self::read(source, verify_rows);
+            return Self::read(source, &LoadProgress::default(), verify_rows);
         };
         let marker = directory.join(MARKER_FILE_NAME);
         fs::write(&marker, relative_path.as_os_str().as_bytes())?;
-        let result = Self::read(source, verify_rows);
+        let result = Self::read(source, &LoadProgress::default(), verify_rows);
         fs::remove_file(marker)?;
         // After a power loss the marker would name a later download, which the log has not accepted.
         sync_directory(directory).and(result)
@@ -67,13 +72,14 @@ impl StagedCheckpoint {
     /// Repeats an interrupted [`load`](Self::load), once. A failure leaves the current checkpoint.
     pub fn resume(
         directory: &Path,
+        progress: &LoadProgress,
         verify_rows: impl FnOnce(&[u8], Checksum) -> io::Result<()>,
     ) -> Option<Self> {
         let marker = directory.join(MARKER_FILE_NAME);
         let relative_path = fs::read(&marker).ok()?;
         fs::remove_file(marker).ok()?;
         let source = directory.parent()?.join(OsStr::from_bytes(&relative_path));
-        Self::read(&source, verify_rows)
+        Self::read(&source, progress, verify_rows)
             .inspect_err(|error| tracing::warn!(%error, "cannot finish installing a checkpoint"))
             .ok()
     }
@@ -99,7 +105,12 @@ mod tests {
         let directory = parent.path().join("rows");
         fs::write(directory.join(MARKER_FILE_NAME), "download").unwrap();
         let refuse_rows = |_: &[u8], _| Err(io::Error::other("another checksum"));
-        let opened = Store::open_verified(&directory, StoreOptions::default(), refuse_rows);
+        let opened = Store::open_verified(
+            &directory,
+            StoreOptions::default(),
+            &LoadProgress::default(),
+            refuse_rows,
+        );
         assert_eq!(opened.unwrap().0.get_applied_timestamp(), Timestamp(1));
         for (source, expected) in [("missing", 1), ("download", 2), ("download", 2)] {
             fs::write(parent.path().join("rows").join(MARKER_FILE_NAME), source).unwrap();

@@ -9,21 +9,31 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_DIMENSION;
-use tidegate_core::{CollectionId, RowKey};
+use tidegate_core::{ClusterVersion, CollectionId};
 
-use super::manifest::{FileKind, Manifest, SegmentRecord};
+use super::block_loader::{BlockLoader, LoadingTable, SlotRange};
+use super::manifest::{BlockRecord, FileKind, Manifest, SegmentRecord};
+use super::records::RecordFiles;
 use super::requests::load_requests;
 use super::save::SavedState;
-use super::segment::{
-    Block, DEAD_ROW, ERASED_TIMESTAMP, RowSize, SEGMENT_FORMAT, Segment, decode_block,
-};
+use super::saved_table::SavedTable;
+use super::segment::{SEGMENT_FORMAT, Segment};
+use crate::Metadata;
 use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
-use crate::table::{
-    IdIndexWriter, MappedFile, MappedVector, SlotLoader, TableWriter, has_external_vectors,
-};
-use crate::{Collection, Metadata};
+use crate::table::{IdIndexLoader, MappedFile, SlotLoader, TableWriter, has_external_vectors};
+
+/// How much of a checkpoint's row files has been loaded.
+#[derive(Default)]
+pub struct LoadProgress(Mutex<(u64, u64)>);
+
+impl LoadProgress {
+    /// Returns the size of the loaded files and that of all. Both are 0 until the manifest is read.
+    pub fn get_loaded_and_total_bytes(&self) -> (u64, u64) {
+        *self.0.lock()
+    }
+}
 
 /// Passes the offset and payload of each frame to `read_frame`, which returns `None` for a malformed
 /// one. Fails unless the whole file is the one that `expected` describes.
@@ -47,25 +57,30 @@ pub(super) fn read_frames(
         .ok_or_else(create_error)
 }
 
-struct LoadingTable<'a> {
-    collection: &'a Collection,
-    slots: SlotLoader,
-    /// Each thread adds its blocks while the others read theirs.
-    id_index: Mutex<IdIndexWriter>,
-}
-
 type LoadingTables<'a> = BTreeMap<CollectionId, LoadingTable<'a>>;
 
 pub(super) fn load_checkpoint(
     directory: &Path,
     manifest: &Manifest,
+    progress: &LoadProgress,
 ) -> io::Result<(State, SavedState)> {
-    let (first_slots, tables) = assign_slots(directory, manifest)?;
+    let get_size_bytes = |record: &SegmentRecord| record.file.summary.size_bytes;
+    *progress.0.lock() = (0, manifest.segments.iter().map(get_size_bytes).sum());
+    let mut saved_tables = create_saved_tables(manifest);
+    let tables = create_tables(directory, manifest, &saved_tables)?;
+    let mut records = RecordFiles::open(directory, &manifest.record_files)?;
+    let slot_ranges = assign_slots(manifest, &mut saved_tables);
     let (requests, loaded_segments) = std::thread::scope(|scope| {
         let requests = scope.spawn(|| load_requests(directory, manifest));
-        let inputs = manifest.segments.iter().zip(&first_slots).collect();
-        let segments = map_in_parallel(inputs, |(record, first_slots)| {
-            load_segment(directory, record, first_slots, &tables)
+        let inputs = manifest
+            .segments
+            .iter()
+            .zip(slot_ranges)
+            .enumerate()
+            .collect();
+        let segments = map_in_parallel(inputs, |(key, (record, slot_ranges))| {
+            load_segment(directory, (key, record), slot_ranges, &tables, &records)
+                .inspect(|_| progress.0.lock().0 += get_size_bytes(record))
         });
         (
             requests.join().expect("loading requests does not panic"),
@@ -73,10 +88,13 @@ pub(super) fn load_checkpoint(
         )
     });
 
-    let segments = loaded_segments.into_iter().collect::<io::Result<_>>()?;
+    let segments = loaded_segments
+        .into_iter()
+        .collect::<io::Result<Vec<_>>>()?;
+    records.finish_loading();
     let mut state = State::default();
     state.timestamp = manifest.timestamp;
-    state.requests = requests?;
+    *state.requests.lock() = requests?;
     for record in &manifest.metadata {
         let metadata = Metadata {
             timestamp: record.timestamp,
@@ -87,122 +105,144 @@ pub(super) fn load_checkpoint(
             .metadata
             .insert_mut(record.key.clone(), metadata);
     }
-    state.catalog.rebuild_timestamps = manifest.rebuild_timestamps.iter().copied().collect();
-    for table in tables.into_values() {
-        let (collection, id_index) = (table.collection.clone(), table.id_index.into_inner());
-        let table = TableWriter::from_loader(collection, table.slots, id_index);
-        state.insert_table(table);
+    state.catalog.rebuild_timestamps = manifest.rebuilds.iter().map(|record| record.0).collect();
+    for (table, saved) in tables.into_values().zip(saved_tables.values_mut()) {
+        saved.record_bytes = table.record_bytes.into_inner();
+        state.insert_table(TableWriter::from_loader(
+            table.collection.clone(),
+            table.slots,
+            table.id_index,
+        ));
     }
+    let has_inline_fields = segments
+        .iter()
+        .any(|segment| segment.layout.has_inline_fields);
     let saved_state = SavedState {
-        timestamp: manifest.timestamp,
-        segments,
+        tables: saved_tables,
+        segments: segments.into_iter().enumerate().collect(),
+        records,
+        inventory_files: manifest.inventory_files.clone(),
         request_files: manifest.request_files.clone(),
+        is_compaction_pending: has_inline_fields
+            && state.catalog.get_cluster_version() >= ClusterVersion::V4,
         ..SavedState::default()
     };
     Ok((state, saved_state))
 }
 
-/// Returns the first slot of each block of each segment, and tables with room for all live rows.
-fn assign_slots<'a>(
+/// Returns empty arrays for the live rows of each collection.
+fn create_saved_tables(manifest: &Manifest) -> BTreeMap<CollectionId, SavedTable> {
+    let mut sizes = BTreeMap::<CollectionId, (usize, [bool; 2])>::new();
+    for block in manifest.segments.iter().flat_map(|segment| &segment.blocks) {
+        let (row_count, [has_vectors, has_attributes]) = sizes.entry(block.collection).or_default();
+        *row_count += block.count_live_rows();
+        *has_vectors |= block.has_vector_records;
+        *has_attributes |= block.has_attribute_records;
+    }
+    let create_table = |id| {
+        let (row_count, has_records) = sizes.get(&id).copied().unwrap_or_default();
+        let table = SavedTable {
+            positions: vec![Default::default(); row_count],
+            extents: has_records
+                .map(|has_records| vec![Default::default(); usize::from(has_records) * row_count]),
+            ..SavedTable::default()
+        };
+        (id, table)
+    };
+    manifest
+        .collections
+        .iter()
+        .map(|collection| create_table(collection.id))
+        .collect()
+}
+
+/// Returns tables with room for all live rows.
+fn create_tables<'a>(
     directory: &Path,
     manifest: &'a Manifest,
-) -> io::Result<(Vec<Vec<u32>>, LoadingTables<'a>)> {
-    let mut row_counts = BTreeMap::<CollectionId, usize>::new();
-    let mut first_slots = Vec::new();
-    for segment in &manifest.segments {
-        let assign_block = |block: &super::manifest::BlockRecord| {
-            let row_count = row_counts.entry(block.collection).or_default();
-            std::mem::replace(row_count, *row_count + block.count_live_rows()) as u32
-        };
-        first_slots.push(segment.blocks.iter().map(assign_block).collect());
-    }
+    saved_tables: &BTreeMap<CollectionId, SavedTable>,
+) -> io::Result<LoadingTables<'a>> {
     let mut tables = BTreeMap::new();
     for collection in &manifest.collections {
         let dimension = collection.settings.dimension;
         if !(1..=MAX_DIMENSION).contains(&dimension) {
-            return Err(create_corruption_error(
-                directory,
-                format!("the manifest has dimension {dimension}"),
-            ));
+            let cause = format!("the manifest has dimension {dimension}");
+            return Err(create_corruption_error(directory, cause));
         }
-        let row_count = row_counts.get(&collection.id).copied().unwrap_or(0);
+        let row_count = saved_tables[&collection.id].positions.len();
         let table = LoadingTable {
             collection,
-            slots: SlotLoader::new(dimension, row_count),
-            id_index: Mutex::new(IdIndexWriter::with_capacity(row_count)),
+            slots: SlotLoader::new(collection.settings, row_count),
+            id_index: IdIndexLoader::with_capacity(row_count),
+            record_bytes: 0.into(),
         };
         tables.insert(collection.id, table);
     }
-    Ok((first_slots, tables))
+    Ok(tables)
+}
+
+/// Returns the slots of each block of each segment.
+fn assign_slots<'a>(
+    manifest: &Manifest,
+    saved_tables: &'a mut BTreeMap<CollectionId, SavedTable>,
+) -> Vec<Vec<SlotRange<'a>>> {
+    let mut unassigned = BTreeMap::new();
+    for (&id, saved) in saved_tables {
+        let range = SlotRange {
+            first_slot: 0,
+            positions: &mut saved.positions,
+            extents: saved.extents.each_mut().map(Vec::as_mut_slice),
+        };
+        unassigned.insert(id, range);
+    }
+    let mut assign_block = |block: &BlockRecord| {
+        unassigned
+            .entry(block.collection)
+            .or_default()
+            .split_off(block.count_live_rows())
+    };
+    let segments = manifest.segments.iter();
+    segments
+        .map(|segment| segment.blocks.iter().map(&mut assign_block).collect())
+        .collect()
 }
 
 fn load_segment(
     directory: &Path,
-    record: &SegmentRecord,
-    first_slots: &[u32],
+    (segment_key, record): (usize, &SegmentRecord),
+    slot_ranges: Vec<SlotRange<'_>>,
     tables: &LoadingTables<'_>,
+    records: &RecordFiles,
 ) -> io::Result<Segment> {
     let path = record.file.id.get_path(FileKind::Rows, directory);
-    let mut segment_tables = record
-        .blocks
-        .iter()
-        .filter_map(|block| tables.get(&block.collection));
-    let is_mapped =
-        segment_tables.any(|table| has_external_vectors(table.collection.settings.dimension));
-    let file = is_mapped.then(|| MappedFile::open(&path)).transpose()?;
-    let mut blocks = Vec::new();
+    let is_mapped = record.blocks.iter().any(|block| {
+        let table = tables
+            .get(&block.collection)
+            .filter(|_| !block.has_vector_records);
+        table.is_some_and(|table| has_external_vectors(table.collection.settings.dimension))
+    });
+    let mapping = is_mapped.then(|| MappedFile::open(&path)).transpose()?;
+    let (mut blocks, mut inputs) = (Vec::new(), record.blocks.iter().zip(slot_ranges));
+    let load_block = |offset, content: &[u8]| {
+        let (record, slots) = inputs.next()?;
+        let loader = BlockLoader {
+            record,
+            table: tables.get(&record.collection),
+            slots,
+            segment_key,
+            block_index: blocks.len(),
+            mapping: mapping.as_ref(),
+            records,
+        };
+        blocks.push(loader.load(offset, content)?);
+        Some(())
+    };
     read_frames(
         &path,
         SEGMENT_FORMAT,
         record.file.summary,
         is_mapped,
-        |offset, payload| {
-            let (block, first_slot) = (record.blocks.get(blocks.len())?, first_slots[blocks.len()]);
-            let mut slots = vec![DEAD_ROW; block.row_count as usize];
-            let mut keys = Vec::with_capacity(slots.len());
-            let mut row_sizes = Vec::with_capacity(slots.len());
-            let mut erased_row_count = 0;
-            // The blocks of a dropped collection have no table and no live rows.
-            if let Some(table) = tables.get(&block.collection) {
-                let vector_bytes = table.collection.settings.dimension * size_of::<f32>();
-                for (row_index, row) in decode_block(payload, slots.len(), vector_bytes).enumerate()
-                {
-                    let (row, timestamp) = row?;
-                    row_sizes.push(RowSize::new(row.id, vector_bytes, row.attributes));
-                    if timestamp >= ERASED_TIMESTAMP || timestamp.0 == 0 {
-                        // The file was erased for a later manifest if the row is live in this one.
-                        (!block.is_live(row_index)).then_some(())?;
-                        erased_row_count += 1;
-                    } else if block.is_live(row_index) {
-                        slots[row_index] = first_slot + keys.len() as u32;
-                        let location = file.as_ref().map(|file| MappedVector {
-                            file,
-                            offset: offset + row_index * vector_bytes,
-                        });
-                        table
-                            .slots
-                            .write(slots[row_index], row, timestamp, location);
-                        keys.push((RowKey::from_id(row.id), row.id));
-                    }
-                }
-                table.id_index.lock().insert_consecutive(first_slot, &keys);
-            } else if payload.iter().skip(size_of::<u32>()).all(|&byte| byte == 0) {
-                erased_row_count = slots.len();
-            }
-            blocks.push(Block {
-                collection: block.collection,
-                offset: offset as u64,
-                size_bytes: payload.len(),
-                erased_row_count,
-                slots,
-                row_sizes,
-            });
-            Some(())
-        },
+        load_block,
     )?;
-    Ok(Segment {
-        file: record.file,
-        blocks,
-        is_mapped,
-    })
+    Ok(Segment::new(record.file, blocks))
 }

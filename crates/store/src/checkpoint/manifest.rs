@@ -3,24 +3,28 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use prost::Message;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{CollectionId, Timestamp};
+use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
 
-use crate::Collection;
+use super::inventory::load_inventory;
 use crate::deduplication::Expiry;
 use crate::file::{FileFormat, FileSummary, create_corruption_error, read_file, write_file};
+use crate::{Collection, legacy};
 
-pub(super) const MANIFEST_FORMAT: FileFormat = FileFormat {
+pub(crate) const MANIFEST_FORMAT: FileFormat = FileFormat {
     magic: *b"TGMANIFE",
-    version: 1,
+    version: 2,
 };
 
-/// The kinds of immutable files in a checkpoint.
+/// The kinds of files in a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FileKind {
     Manifest,
     Rows,
     Requests,
+    Inventory,
+    Records,
 }
 
 impl FileKind {
@@ -29,6 +33,8 @@ impl FileKind {
             Self::Manifest => "manifest",
             Self::Rows => "rows",
             Self::Requests => "requests",
+            Self::Inventory => "inventory",
+            Self::Records => "records",
         }
     }
 
@@ -36,43 +42,80 @@ impl FileKind {
     pub fn parse_name(name: &str) -> Option<(Self, FileId)> {
         let (id, _) = name.split_once('.')?;
         let id = FileId(u128::from_str_radix(id, 16).ok()?);
-        let kind = [Self::Manifest, Self::Rows, Self::Requests]
-            .into_iter()
-            .find(|&kind| id.get_name(kind) == name)?;
+        let kind = [
+            Self::Manifest,
+            Self::Rows,
+            Self::Requests,
+            Self::Inventory,
+            Self::Records,
+        ]
+        .into_iter()
+        .find(|&kind| id.get_name(kind) == name)?;
         Some((kind, id))
     }
 }
 
 /// Random, so a name denotes the same content on every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct FileId(u128);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct FileId(u128);
 
 impl FileId {
     pub fn generate() -> Self {
         Self(rand::random())
     }
 
-    pub fn get_name(self, kind: FileKind) -> String {
+    /// Returns the id of a copy of this record file for the checkpoint `manifest_id`. It differs for
+    /// each checkpoint, because the file changes.
+    pub(super) fn derive_copy_id(self, manifest_id: Self) -> Self {
+        Self(self.0.wrapping_add(manifest_id.0))
+    }
+
+    pub(super) fn get_name(self, kind: FileKind) -> String {
         format!("{:032x}.{}", self.0, kind.get_extension())
     }
 
-    pub fn get_path(self, kind: FileKind, directory: &Path) -> PathBuf {
+    pub(super) fn get_path(self, kind: FileKind, directory: &Path) -> PathBuf {
         directory.join(self.get_name(kind))
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct StoredFile {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct StoredFile {
     pub id: FileId,
     pub summary: FileSummary,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct BlockRecord {
+#[derive(Message)]
+#[prost(skip_debug)]
+pub(crate) struct BlockRecord {
+    #[prost(message, required, tag = 1)]
     pub collection: CollectionId,
+    #[prost(uint32, tag = 2)]
     pub row_count: u32,
     /// One bit for each row, least significant first.
+    #[prost(bytes = "vec", tag = 3)]
     pub live_rows: Vec<u8>,
+    /// Whether the vectors are in record files instead of the block.
+    #[prost(bool, tag = 4)]
+    pub has_vector_records: bool,
+    /// Whether the attributes of any row have a record of their own.
+    #[prost(bool, tag = 5)]
+    pub has_attribute_records: bool,
+}
+
+#[derive(Clone, Copy, Message)]
+pub(crate) struct RecordFileEntry {
+    #[prost(message, required, tag = 1)]
+    pub id: FileId,
+    /// The number by which extents refer to the file.
+    #[prost(uint32, tag = 2)]
+    pub number: u32,
+    /// The file has at least this many pages, and the checkpoint uses no others.
+    #[prost(uint32, tag = 3)]
+    pub page_count: u32,
+    /// The id that the file has until its checkpoint is installed. No stored manifest has one.
+    #[prost(message, optional, tag = 4)]
+    pub staged_id: Option<FileId>,
 }
 
 impl BlockRecord {
@@ -83,92 +126,134 @@ impl BlockRecord {
     }
 
     pub fn count_live_rows(&self) -> usize {
-        (0..self.row_count as usize)
-            .filter(|&row_index| self.is_live(row_index))
-            .count()
+        let bytes = self.live_rows.iter();
+        bytes.map(|bits| bits.count_ones() as usize).sum()
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct SegmentRecord {
+#[derive(Message)]
+#[prost(skip_debug)]
+pub(crate) struct SegmentRecord {
+    #[prost(message, required, tag = 1)]
     pub file: StoredFile,
+    #[prost(message, repeated, tag = 2)]
     pub blocks: Vec<BlockRecord>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct RequestFileRecord {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct RequestFileRecord {
     pub file: StoredFile,
     /// The file is obsolete once this deduplication bucket has expired.
     pub last_bucket_index: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Manifest {
+/// A new field, also of a segment or a block, takes an unused tag. It has its default value in
+/// older files, and in those that are written at cluster version 3.
+#[derive(Message)]
+#[prost(skip_debug)]
+pub(crate) struct Manifest {
+    #[prost(message, required, tag = 1)]
     pub timestamp: Timestamp,
+    #[prost(bytes = "vec", tag = 2)]
     pub log_state: Vec<u8>,
+    #[prost(message, repeated, tag = 3)]
     pub collections: Vec<Collection>,
+    #[prost(message, repeated, tag = 4)]
     pub segments: Vec<SegmentRecord>,
+    #[prost(message, repeated, tag = 5)]
     pub request_files: Vec<RequestFileRecord>,
-    /// Follows the other fields in the file, unless it is empty.
-    #[serde(skip)]
+    #[prost(message, repeated, tag = 6)]
     pub metadata: Vec<MetadataRecord>,
-    /// Follows the metadata in the file, from cluster version 2 on.
-    #[serde(skip)]
+    /// Absent at cluster version 1.
+    #[prost(message, optional, tag = 7)]
     pub request_expiry: Option<Expiry>,
-    /// Follows `request_expiry` in the file, from cluster version 3 on, unless it is empty.
-    #[serde(skip)]
-    pub rebuild_timestamps: Vec<(CollectionId, Timestamp)>,
+    /// Empty below cluster version 3.
+    #[prost(message, repeated, tag = 8)]
+    pub rebuilds: Vec<RebuildRecord>,
+    /// If there are any, they hold the blocks of `segments`. See [`super::inventory`].
+    #[prost(message, repeated, tag = 9)]
+    pub inventory_files: Vec<StoredFile>,
+    #[prost(message, repeated, tag = 10)]
+    pub record_files: Vec<RecordFileEntry>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct MetadataRecord {
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct MetadataRecord {
     pub key: String,
     pub timestamp: Timestamp,
     pub value: Vec<u8>,
 }
 
+/// A collection and the commit timestamp of its last `rebuild` request.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RebuildRecord(pub (CollectionId, Timestamp));
+
+tidegate_core::impl_postcard_message!(
+    FileId,
+    StoredFile,
+    RequestFileRecord,
+    MetadataRecord,
+    Expiry,
+    RebuildRecord
+);
+
+pub(super) fn read_format(path: &Path) -> io::Result<FileFormat> {
+    MANIFEST_FORMAT.detect_version(path, legacy::MANIFEST_FORMAT_V1)
+}
+
+/// Returns whether a store at `version` writes only what release 0.3 reads, which may receive the
+/// files or open the directory again. Version 1 is mostly that of a shard, whose files can be rebuilt.
+pub(super) fn has_legacy_format(version: ClusterVersion) -> bool {
+    matches!(version, ClusterVersion::V2 | ClusterVersion::V3)
+}
+
 impl Manifest {
-    pub fn write(&self, path: &Path) -> io::Result<FileSummary> {
-        let content = match (&self.metadata[..], &self.request_expiry) {
-            (metadata, Some(expiry)) if !self.rebuild_timestamps.is_empty() => {
-                postcard::to_stdvec(&(self, metadata, expiry, &self.rebuild_timestamps))
-            }
-            (metadata, Some(expiry)) => postcard::to_stdvec(&(self, metadata, expiry)),
-            ([], None) => postcard::to_stdvec(self),
-            (metadata, None) => postcard::to_stdvec(&(self, metadata)),
-        };
-        write_file(path, MANIFEST_FORMAT, &content.map_err(io::Error::other)?)
+    /// Writes the manifest of a store at `version`.
+    pub fn write(&self, path: &Path, version: ClusterVersion) -> io::Result<FileSummary> {
+        if has_legacy_format(version) {
+            let content = legacy::encode_manifest(self).map_err(io::Error::other)?;
+            return write_file(path, legacy::MANIFEST_FORMAT_V1, &content);
+        }
+        write_file(path, MANIFEST_FORMAT, &self.encode_to_vec())
     }
 
     pub fn read(path: &Path) -> io::Result<Self> {
-        let content = read_file(path, MANIFEST_FORMAT)?;
-        let create_error = |error| create_corruption_error(path, error);
-        let (mut manifest, mut rest): (Self, _) =
-            postcard::take_from_bytes(&content).map_err(create_error)?;
-        if !rest.is_empty() {
-            (manifest.metadata, rest) = postcard::take_from_bytes(rest).map_err(create_error)?;
+        let format = read_format(path)?;
+        let content = read_file(path, format)?;
+        if format == legacy::MANIFEST_FORMAT_V1 {
+            return legacy::decode_manifest(&content)
+                .map_err(|error| create_corruption_error(path, error));
         }
-        if !rest.is_empty() {
-            let expiry;
-            (expiry, rest) = postcard::take_from_bytes(rest).map_err(create_error)?;
-            manifest.request_expiry = Some(expiry);
-        }
-        if !rest.is_empty() {
-            manifest.rebuild_timestamps = postcard::from_bytes(rest).map_err(create_error)?;
+        let mut manifest =
+            Self::decode(&content[..]).map_err(|error| create_corruption_error(path, error))?;
+        load_inventory(&mut manifest, path.parent().unwrap_or(path))?;
+        Ok(manifest)
+    }
+
+    /// Reads the manifest `id` of a copied checkpoint, and gives its record files ids of their own.
+    pub(super) fn read_copy(directory: &Path, id: FileId) -> io::Result<Self> {
+        let mut manifest = Self::read(&id.get_path(FileKind::Manifest, directory))?;
+        for entry in &mut manifest.record_files {
+            entry.staged_id = Some(entry.id.derive_copy_id(id));
+            entry.id = FileId::generate();
         }
         Ok(manifest)
     }
 
-    /// Returns every file that the manifest refers to.
-    pub fn list_files(&self) -> impl Iterator<Item = (FileKind, StoredFile)> {
+    /// Returns the files that the manifest refers to, without the record files.
+    pub(super) fn list_files(&self) -> impl Iterator<Item = (FileKind, StoredFile)> {
         let segments = self
             .segments
             .iter()
             .map(|segment| (FileKind::Rows, segment.file));
-        segments.chain(
-            self.request_files
-                .iter()
-                .map(|record| (FileKind::Requests, record.file)),
-        )
+        let requests = self
+            .request_files
+            .iter()
+            .map(|record| (FileKind::Requests, record.file));
+        let inventory = self
+            .inventory_files
+            .iter()
+            .map(|&file| (FileKind::Inventory, file));
+        segments.chain(requests).chain(inventory)
     }
 }

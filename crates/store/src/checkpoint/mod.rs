@@ -3,56 +3,74 @@
 //! A checkpoint is a manifest and the files that it lists. Each checkpoint writes the rows
 //! and deduplication entries since the previous one, rewrites the live rows of the emptiest
 //! segments, and shares all other files with its predecessor. The manifest has one bit for each
-//! stored row, so deletions need no tombstones and segments have no order.
+//! stored row, so deletions need no tombstones and segments have no order. Long vectors and long
+//! attributes are in [record files](records), which are never compacted and not read at a start.
 //!
 //! A crash at any point leaves a complete checkpoint: the file `current` is replaced only after all
 //! new files are durable, and old files are removed only after that.
+//!
+//! Below cluster version 4, segments hold whole rows. Checkpoints convert them after the upgrade.
+//! Writes are synchronized every 1 MiB, so that the log's `fsync` never queues behind much data.
+//! `docs/internals/storage.md` lists the files.
 
+mod block_loader;
+mod compaction;
 mod directory;
+mod entry;
 mod erasure;
 mod installation;
+mod inventory;
 mod load;
-mod manifest;
+pub(crate) mod manifest;
 mod purge;
+mod record_plan;
+mod records;
+mod repair;
 mod requests;
 mod save;
+mod saved_table;
 mod segment;
+mod segment_writer;
 mod stored_sizes;
 
-use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use directory::CheckpointDirectory;
 use erasure::finish_erasure;
 use installation::StagedCheckpoint;
+pub use load::LoadProgress;
 use load::load_checkpoint;
 use manifest::{FileKind, Manifest};
 use parking_lot::Mutex;
 pub(crate) use purge::StorageHandle;
 use save::SavedState;
-pub(crate) use segment::VectorMoves;
 use stored_sizes::StoredSizes;
-use tidegate_core::priority::ThreadPriority;
-use tidegate_core::{Error, Timestamp};
+use tidegate_core::{CollectionId, Error, Timestamp};
+use tidegate_scheduler::WorkClass;
 
+use crate::damage::check_marker;
 use crate::deduplication::{RequestChunk, WindowSummary};
 use crate::file::FileReader;
+use crate::pins::PinRegistry;
 use crate::state::State;
-use crate::{ChangeBatch, Checksum, Snapshot, Store, StoreError, StoreOptions};
+use crate::table::SlotWords;
+use crate::{ChangeBatch, Checksum, Slot, Snapshot, Store, StoreError, StoreOptions};
 
-/// A checkpoint examines every slot, so at least this many bytes a slot are written between two.
+/// A larger store writes at least this many bytes a slot between two checkpoints, up to the maximum.
+/// More of its versions then expire before they are saved.
 const MIN_INTERVAL_BYTES_PER_SLOT: u64 = 32;
+const MAX_EXTENDED_INTERVAL_BYTES: u64 = 128 << 20;
 
 /// Deleting a quarter of the stored bytes makes a checkpoint due, if that is at least this much.
 const MIN_DELETED_BYTES: u64 = 1 << 20;
 
-/// Beyond this many bytes of vectors that wait for the next checkpoint, the writer is slowed.
-const MAX_UNSAVED_VECTOR_BYTES: u64 = 128 << 20;
+/// Beyond this many bytes of long vectors and attributes that wait for the next checkpoint, the writer is slowed.
+const MAX_UNSAVED_EXTERNAL_BYTES: u64 = 128 << 20;
 /// The rate at twice that size.
 const THROTTLED_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(1);
@@ -81,10 +99,10 @@ impl Checkpoint {
     }
 }
 
-/// A file of a checkpoint. It changes only when dead rows are erased.
+/// A file of a checkpoint. Only the parts that the checkpoint does not use can change.
 #[derive(Clone, Debug)]
 pub struct CheckpointFile {
-    /// The file name. Files with equal names differ only in erased rows, on every replica.
+    /// The name of a copy. Copies with equal names differ only in unused parts, on every replica.
     pub name: String,
     /// The location on this replica.
     pub path: PathBuf,
@@ -95,21 +113,44 @@ pub struct CheckpointFile {
 impl CheckpointFile {
     /// Reads the whole file, and fails unless its checksums hold.
     pub fn verify(&self) -> std::io::Result<()> {
+        if let Some(mut reader) = self.open_reader()? {
+            while reader.read_frame()?.is_some() {}
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the longest prefix of the file that consists of intact frames.
+    pub fn measure_intact_bytes(&self) -> u64 {
+        match self.open_reader() {
+            Ok(Some(mut reader)) => {
+                while let Ok(Some(_)) = reader.read_frame() {}
+                reader.get_summary().size_bytes
+            }
+            Ok(None) => self.path.metadata().map_or(0, |metadata| metadata.len()),
+            Err(_) => 0,
+        }
+    }
+
+    /// Returns `None` for a record file, which has no frames. An installation verifies its records.
+    fn open_reader(&self) -> std::io::Result<Option<FileReader>> {
         let (kind, _) = FileKind::parse_name(&self.name).ok_or(std::io::ErrorKind::InvalidInput)?;
         let format = match kind {
-            FileKind::Manifest => manifest::MANIFEST_FORMAT,
+            FileKind::Manifest => manifest::read_format(&self.path)?,
+            FileKind::Records => return Ok(None),
+            FileKind::Inventory => inventory::INVENTORY_FORMAT,
             FileKind::Rows => segment::SEGMENT_FORMAT,
             FileKind::Requests => requests::read_format(&self.path)?,
         };
         let mut reader = FileReader::open(&self.path, format)?;
         reader.retain_cache();
-        while reader.read_frame()?.is_some() {}
-        Ok(())
+        Ok(Some(reader))
     }
 }
 
 pub(crate) struct CheckpointJob {
     pub snapshot: Snapshot,
+    /// The slots that were filled or expired since the previous job.
+    pub changed_slots: Vec<(CollectionId, SlotWords)>,
     pub log_state: Vec<u8>,
     /// The deduplication entries since the previous job.
     pub requests: Vec<RequestChunk>,
@@ -121,7 +162,9 @@ pub(crate) struct CheckpointJob {
 struct Cancellation(AtomicBool);
 
 impl Cancellation {
-    fn check(&self) -> Result<(), StoreError> {
+    /// Waits for the share of the checkpoint's class, and fails if the checkpoint is abandoned.
+    fn yield_cpu(&self) -> Result<(), StoreError> {
+        tidegate_scheduler::yield_cpu();
         if self.0.load(Ordering::Relaxed) {
             return Err(StoreError::Cancelled);
         }
@@ -138,18 +181,38 @@ struct Storage {
     saved_state: SavedState,
 }
 
+impl Storage {
+    /// Frees the retired extents that nothing can read.
+    fn release_extents(&mut self, registry: &PinRegistry) {
+        if !self.directory.is_superseded_checkpoint_held() {
+            self.saved_state
+                .records
+                .release_extents(&registry.get_protection());
+        }
+    }
+
+    /// Removes the files, and the ends of record files, that nothing uses.
+    fn remove_unused_space(&mut self) -> std::io::Result<()> {
+        let records = &mut self.saved_state.records;
+        let result = records.truncate_files();
+        self.directory.record_file_ids = records.list_file_ids().collect();
+        result.and(self.directory.try_remove_obsolete_files())
+    }
+}
+
 /// The state that the writer shares with the checkpoint thread.
 struct Shared {
     storage: Mutex<Storage>,
-    /// Only changed by the checkpoint thread while it holds `storage`.
-    vector_moves: Mutex<VecDeque<VectorMoves>>,
+    /// See [`SavedState::redirected_tables`].
+    redirected_tables: Mutex<Vec<CollectionId>>,
+    /// See [`SavedState::repaired_slots`].
+    repaired_slots: Mutex<Vec<(CollectionId, Slot)>>,
     stored_sizes: ArcSwap<StoredSizes>,
     /// Makes a checkpoint due, however little was written.
     is_requested: AtomicBool,
     scarce_disk_bytes: Mutex<Option<u64>>,
     /// The size of the writes that no durable checkpoint covers.
     unsaved_bytes: AtomicU64,
-    /// The size of all writes since the store was opened.
     /// The timestamp of the last batch that expired a row or dropped a collection.
     last_expiry_timestamp: AtomicU64,
     /// Whether many vectors on the heap wait for a checkpoint that is due.
@@ -158,8 +221,12 @@ struct Shared {
 
 impl Shared {
     fn record_saved_state(&self, saved_state: &SavedState) {
-        (self.stored_sizes).store(Arc::new(StoredSizes::measure(&saved_state.segments)));
-        (self.is_requested).store(saved_state.is_compaction_pending, Ordering::Relaxed);
+        self.stored_sizes
+            .store(Arc::new(StoredSizes::measure(saved_state)));
+        self.is_requested.store(
+            saved_state.is_compaction_pending || !self.repaired_slots.lock().is_empty(),
+            Ordering::Relaxed,
+        );
     }
 
     fn run_job(
@@ -168,23 +235,30 @@ impl Shared {
         written_bytes: u64,
         cancellation: Arc<Cancellation>,
     ) -> Result<Arc<Checkpoint>, StoreError> {
+        let storage = &mut *self.storage.lock();
+        storage.release_extents(job.snapshot.0.get_registry());
         let Storage {
             directory,
             saved_state,
-        } = &mut *self.storage.lock();
+        } = storage;
         saved_state.scarce_disk_bytes = *self.scarce_disk_bytes.lock();
+        saved_state
+            .repaired_slots
+            .extend(self.repaired_slots.lock().drain(..));
         saved_state.submitted_bytes += written_bytes;
-        let result =
-            saved_state
-                .save(job, directory, &cancellation)
-                .map(|(checkpoint, vector_moves)| {
-                    self.vector_moves.lock().extend(vector_moves);
-                    self.record_saved_state(saved_state);
-                    let saved_bytes = std::mem::take(&mut saved_state.submitted_bytes);
-                    self.unsaved_bytes.fetch_sub(saved_bytes, Ordering::Relaxed);
-                    checkpoint
-                });
-        directory.remove_obsolete_files();
+        let last_expiry = Timestamp(self.last_expiry_timestamp.load(Ordering::Acquire));
+        let result = saved_state.save(job, last_expiry, directory, &cancellation);
+        self.redirected_tables
+            .lock()
+            .append(&mut saved_state.redirected_tables);
+        if result.is_ok() {
+            self.record_saved_state(saved_state);
+            let saved_bytes = std::mem::take(&mut saved_state.submitted_bytes);
+            self.unsaved_bytes.fetch_sub(saved_bytes, Ordering::Relaxed);
+        }
+        if let Err(error) = storage.remove_unused_space() {
+            tracing::warn!(%error, "cannot remove obsolete checkpoint files");
+        }
         result
     }
 }
@@ -192,13 +266,19 @@ impl Shared {
 impl Store {
     /// Returns about the disk space that the next checkpoint needs for its new rows.
     pub fn get_unsaved_bytes(&self) -> u64 {
-        (self.storage.0.upgrade()).map_or(0, |shared| shared.unsaved_bytes.load(Ordering::Relaxed))
+        self.storage
+            .0
+            .upgrade()
+            .map_or(0, |shared| shared.unsaved_bytes.load(Ordering::Relaxed))
     }
 
     /// Returns `OVERLOADED` while long vectors arrive faster than checkpoints write them. Large writes
     /// should then wait, before the writer has to slow all commands.
     pub fn check_checkpoint_backlog(&self) -> Result<(), Error> {
-        if (self.storage.0.upgrade())
+        if self
+            .storage
+            .0
+            .upgrade()
             .is_some_and(|shared| shared.has_backlog.load(Ordering::Relaxed))
         {
             let message = "vectors arrive faster than the disk stores them";
@@ -220,8 +300,10 @@ pub(crate) struct Checkpointer {
     written_bytes: u64,
     /// The estimated size of the stored rows that were deleted since the last checkpoint.
     deleted_bytes: u64,
+    /// The replay cost of the filter scans since the last checkpoint. It needs no disk space.
+    scan_cost_bytes: u64,
     /// The part of `written_bytes` that occupies the heap until the next checkpoint.
-    external_vector_bytes: u64,
+    external_bytes: u64,
     /// The pause that the writer's caller owes.
     throttle_delay: Duration,
 }
@@ -231,36 +313,32 @@ impl Checkpointer {
         path: &Path,
         options: StoreOptions,
         current: Arc<ArcSwapOption<Checkpoint>>,
+        progress: &LoadProgress,
         verify_rows: impl FnOnce(&[u8], Checksum) -> std::io::Result<()>,
     ) -> Result<(Self, State), StoreError> {
         let (mut directory, manifest_id) = CheckpointDirectory::open(path, current)?;
         let (mut state, mut saved_state) = (State::default(), SavedState::default());
         finish_erasure(path)?;
-        if let Some(staged) = StagedCheckpoint::resume(path, verify_rows) {
-            directory.move_files(&staged.source, staged.id, &staged.manifest)?;
-            directory.commit(staged.id, staged.manifest)?;
+        if let Some(staged) = StagedCheckpoint::resume(path, progress, verify_rows) {
+            directory.commit_from(&staged.source, staged.id, staged.manifest)?;
             (state, saved_state) = (staged.state, staged.saved_state);
         } else if let Some(id) = manifest_id {
             let manifest = Manifest::read(&id.get_path(FileKind::Manifest, path))?;
-            (state, saved_state) = load_checkpoint(path, &manifest)?;
-            directory.publish(&directory.describe(id, manifest)?);
+            (state, saved_state) = load_checkpoint(path, &manifest, progress)?;
+            directory.publish(&directory.describe(id, &manifest)?);
         }
+        check_marker(path, &state)?;
         directory.remove_obsolete_files();
-        state.requests.enable_checkpoints();
+        state.requests.lock().enable_checkpoints();
         let (sender, receiver) = mpsc::channel::<Task>();
-        let run_jobs = move || {
-            ThreadPriority::Deferrable.apply_to_current_thread();
-            receiver.into_iter().for_each(|run_job| run_job());
-        };
-        let thread = thread::Builder::new()
-            .name("checkpoint".into())
-            .spawn(run_jobs)?;
+        let run_jobs = move || receiver.into_iter().for_each(|run_job| run_job());
+        let thread = WorkClass::Ingest.spawn_thread("checkpoint", run_jobs)?;
         let mut checkpointer = Self {
             path: path.to_owned(),
             options,
             shared: Arc::new(Shared {
-                stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state.segments)),
-                is_requested: AtomicBool::new(false),
+                stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state)),
+                is_requested: AtomicBool::new(saved_state.is_compaction_pending),
                 scarce_disk_bytes: Mutex::new(None),
                 unsaved_bytes: AtomicU64::new(0),
                 last_expiry_timestamp: AtomicU64::new(0),
@@ -269,14 +347,16 @@ impl Checkpointer {
                     directory,
                     saved_state,
                 }),
-                vector_moves: Mutex::default(),
+                redirected_tables: Mutex::default(),
+                repaired_slots: Mutex::default(),
             }),
             worker: Some((sender, thread)),
             jobs: Vec::new(),
             interval_bytes: 0,
             written_bytes: 0,
             deleted_bytes: 0,
-            external_vector_bytes: 0,
+            scan_cost_bytes: 0,
+            external_bytes: 0,
             throttle_delay: Duration::ZERO,
         };
         checkpointer.start_interval(state.count_slots());
@@ -288,12 +368,13 @@ impl Checkpointer {
         let mean_bytes = self
             .options
             .checkpoint_interval_bytes
-            .max(slot_count * MIN_INTERVAL_BYTES_PER_SLOT);
+            .max((slot_count * MIN_INTERVAL_BYTES_PER_SLOT).min(MAX_EXTENDED_INTERVAL_BYTES));
         self.interval_bytes = (mean_bytes as f64 * rand::random_range(0.75..1.25)) as u64;
         self.written_bytes = 0;
         self.deleted_bytes = 0;
+        self.scan_cost_bytes = 0;
         self.shared.is_requested.store(false, Ordering::Relaxed);
-        self.external_vector_bytes = 0;
+        self.external_bytes = 0;
         self.shared.has_backlog.store(false, Ordering::Relaxed);
     }
 
@@ -306,30 +387,33 @@ impl Checkpointer {
             .for_each(|job| job.0.store(true, Ordering::Relaxed));
     }
 
-    pub fn record_write(&mut self, size_bytes: u64, external_vector_bytes: u64) {
+    pub fn record_write(&mut self, size_bytes: u64, external_bytes: u64) {
         let excess_bytes = self
-            .external_vector_bytes
-            .saturating_sub(self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES));
-        self.external_vector_bytes += external_vector_bytes;
+            .external_bytes
+            .saturating_sub(self.interval_bytes.max(MAX_UNSAVED_EXTERNAL_BYTES));
+        self.external_bytes += external_bytes;
         // The parts of a staged write can precede the last checkpoint.
-        let added_bytes = size_bytes.max(
-            self.external_vector_bytes
-                .saturating_sub(self.written_bytes),
-        );
+        let added_bytes = size_bytes.max(self.external_bytes.saturating_sub(self.written_bytes));
         self.written_bytes += added_bytes;
-        (self.shared.unsaved_bytes).fetch_add(added_bytes, Ordering::Relaxed);
+        self.shared
+            .unsaved_bytes
+            .fetch_add(added_bytes, Ordering::Relaxed);
         let has_backlog =
-            self.external_vector_bytes >= self.interval_bytes.max(MAX_UNSAVED_VECTOR_BYTES / 2);
+            self.external_bytes >= self.interval_bytes.max(MAX_UNSAVED_EXTERNAL_BYTES / 2);
         self.shared
             .has_backlog
             .store(has_backlog, Ordering::Relaxed);
         if excess_bytes > 0 && self.iter_running_jobs().next().is_some() {
             // The rate falls as the excess grows, until it matches that of the disk.
             let bytes_per_second = THROTTLED_BYTES_PER_SECOND
-                * (MAX_UNSAVED_VECTOR_BYTES as f64 / excess_bytes as f64).powi(2);
-            let delay = Duration::from_secs_f64(external_vector_bytes as f64 / bytes_per_second);
+                * (MAX_UNSAVED_EXTERNAL_BYTES as f64 / excess_bytes as f64).powi(2);
+            let delay = Duration::from_secs_f64(external_bytes as f64 / bytes_per_second);
             self.throttle_delay = (self.throttle_delay + delay).min(MAX_THROTTLE_DELAY);
         }
+    }
+
+    pub fn record_scan_cost(&mut self, cost_bytes: u64) {
+        self.scan_cost_bytes += cost_bytes;
     }
 
     pub fn take_throttle_delay(&mut self) -> Option<Duration> {
@@ -340,9 +424,15 @@ impl Checkpointer {
     pub fn record_deletes(&mut self, changes: &ChangeBatch) {
         let has_expired_rows = changes.tables.iter().any(|table| !table.expired.is_empty());
         if has_expired_rows || !changes.dropped.is_empty() {
-            (self.shared.last_expiry_timestamp).store(changes.timestamp.0, Ordering::Release);
+            self.shared
+                .last_expiry_timestamp
+                .store(changes.timestamp.0, Ordering::Release);
         }
-        self.deleted_bytes += (self.shared.stored_sizes.load()).estimate_deleted_bytes(changes);
+        self.deleted_bytes += self
+            .shared
+            .stored_sizes
+            .load()
+            .estimate_deleted_bytes(changes);
     }
 
     pub fn get_storage_handle(&self) -> StorageHandle {
@@ -351,7 +441,8 @@ impl Checkpointer {
 
     pub fn is_due(&self) -> bool {
         let stored_bytes = self.shared.stored_sizes.load().total_bytes;
-        let is_needed = self.written_bytes + self.deleted_bytes >= self.interval_bytes
+        let is_needed = self.written_bytes + self.deleted_bytes + self.scan_cost_bytes
+            >= self.interval_bytes
             || self.deleted_bytes >= MIN_DELETED_BYTES.max(stored_bytes / 4)
             || self.shared.is_requested.load(Ordering::Relaxed);
         is_needed && self.iter_running_jobs().next().is_none()
@@ -372,18 +463,9 @@ impl Checkpointer {
         }
     }
 
-    /// Returns the next blocks whose vectors can be served from files, about `max_row_count` rows.
-    pub fn take_vector_moves(&self, max_row_count: usize) -> Vec<VectorMoves> {
-        let mut queue = self.shared.vector_moves.lock();
-        let mut row_count = 0;
-        let mut blocks = Vec::new();
-        while row_count < max_row_count
-            && let Some(moves) = queue.pop_front()
-        {
-            row_count += moves.slots.len();
-            blocks.push(moves);
-        }
-        blocks
+    /// Returns the tables in which checkpoints have replaced memory since the last call.
+    pub fn take_redirected_tables(&self) -> Vec<CollectionId> {
+        std::mem::take(&mut self.shared.redirected_tables.lock())
     }
 
     pub fn install(
@@ -394,28 +476,27 @@ impl Checkpointer {
         let StagedCheckpoint {
             id,
             manifest,
-            mut state,
+            state,
             saved_state,
             ..
         } = StagedCheckpoint::load(&self.path, source, verify_rows)?;
-        state.requests.enable_checkpoints();
+        state.requests.lock().enable_checkpoints();
 
         self.cancel_jobs();
         self.wait_for_jobs();
         let mut storage = self.shared.storage.lock();
         let directory = &mut storage.directory;
         finish_erasure(&directory.path)?;
-        let result = directory
-            .move_files(source, id, &manifest)
-            .and_then(|()| directory.commit(id, manifest));
+        let result = directory.commit_from(source, id, manifest);
         directory.remove_obsolete_files();
         let checkpoint = result?;
         self.shared.record_saved_state(&saved_state);
         // Snapshots of the replaced state can share files with the new one.
-        (self.shared.last_expiry_timestamp).store(state.timestamp.0, Ordering::Release);
+        self.shared
+            .last_expiry_timestamp
+            .store(state.timestamp.0, Ordering::Release);
         storage.saved_state = saved_state;
         self.shared.unsaved_bytes.store(0, Ordering::Relaxed);
-        self.shared.vector_moves.lock().clear();
         drop(storage);
         self.start_interval(state.count_slots());
         Ok((checkpoint, state))

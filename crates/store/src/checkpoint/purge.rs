@@ -8,14 +8,18 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use tidegate_core::{CollectionId, Timestamp};
+use tidegate_scheduler::yield_cpu;
 
 use super::erasure::{Erasure, finish_erasure};
 use super::manifest::{Manifest, SegmentRecord};
-use super::{Shared, Storage};
+use super::{Checkpoint, Shared, Storage};
 use crate::state::is_staged_part;
 use crate::{Store, has_external_vectors};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The pages of record files that are erased while checkpoints wait.
+const ERASURE_STEP_PAGE_COUNT: usize = 8192;
 
 /// The readers' access to the files, which ends when the writer is dropped.
 #[derive(Default)]
@@ -79,11 +83,15 @@ impl Store {
         }
         let is_old_part = |key: &str, stored_at| is_staged_part(key) && stored_at <= timestamp;
         let metadata = self.erase_expired_rows(timestamp)?.metadata;
-        if (metadata.into_iter()).any(|record| is_old_part(&record.key, record.timestamp)) {
+        if metadata
+            .into_iter()
+            .any(|record| is_old_part(&record.key, record.timestamp))
+        {
             let removed_at = self.storage.wait_for("a staged write has not ended", |_| {
                 let snapshot = self.pin_latest();
-                let has_old_part =
-                    (snapshot.list_metadata()).any(|(key, part)| is_old_part(key, part.timestamp));
+                let has_old_part = snapshot
+                    .list_metadata()
+                    .any(|(key, part)| is_old_part(key, part.timestamp));
                 (!has_old_part).then(|| snapshot.get_timestamp())
             })?;
             self.erase_expired_rows(removed_at)?;
@@ -91,40 +99,53 @@ impl Store {
         Ok(())
     }
 
-    /// Erases the dead rows of a checkpoint that covers `timestamp`, and returns its manifest.
-    fn erase_expired_rows(&self, timestamp: Timestamp) -> io::Result<Manifest> {
-        let handle = &self.storage;
-        let checkpoint = handle.wait_for("no row checkpoint was written", |_| {
+    /// Requests a checkpoint that covers `timestamp`, and returns it.
+    pub(crate) fn wait_for_checkpoint(&self, timestamp: Timestamp) -> io::Result<Arc<Checkpoint>> {
+        self.storage.wait_for("no row checkpoint was written", |_| {
             let checkpoint = self.get_checkpoint();
             let checkpoint = checkpoint.filter(|checkpoint| checkpoint.timestamp >= timestamp);
             if checkpoint.is_none() && self.get_applied_timestamp() >= timestamp {
                 self.request_checkpoint();
             }
             checkpoint
-        })?;
+        })
+    }
+
+    /// Erases the dead rows of a checkpoint that covers `timestamp`, and returns its manifest.
+    fn erase_expired_rows(&self, timestamp: Timestamp) -> io::Result<Manifest> {
+        let handle = &self.storage;
+        let checkpoint = self.wait_for_checkpoint(timestamp)?;
         let manifest = Manifest::read(checkpoint.get_manifest_path())?;
         drop(checkpoint);
+        // A record can be retired with a later expiry than its own, up to its checkpoint's timestamp.
+        let timestamp = manifest.timestamp;
         let pinned = self.find_pinned_collections(&manifest);
         self.erase_segments(&manifest, &pinned)?;
-        if !pinned.is_empty() {
+        let has_pinned_records = self.erase_records(timestamp)?;
+        if !pinned.is_empty() || has_pinned_records {
             let cause = "a backup, an export or an index still reads deleted rows";
             let mut pinned = pinned;
-            let released = handle.wait_for(cause, |_| {
+            let released = handle.wait_for(cause, |shared| {
                 self.retain_pinned(&mut pinned, manifest.timestamp);
-                pinned.is_empty().then_some(())
+                let has_pinned_records = shared.storage.lock().release_records(self, timestamp);
+                (pinned.is_empty() && !has_pinned_records).then_some(())
             });
             self.erase_segments(&manifest, &pinned)?;
+            self.erase_records(timestamp)?;
             released?;
         }
         Ok(manifest)
     }
 
     /// Returns the collections with dead rows in `manifest` that a reader may still get from the
-    /// files. Only long vectors are read from there.
+    /// segments. Only long vectors in the legacy format are read from there.
     fn find_pinned_collections(&self, manifest: &Manifest) -> HashSet<CollectionId> {
-        let mut collections: HashSet<_> = (manifest.segments.iter())
+        let mut collections: HashSet<_> = manifest
+            .segments
+            .iter()
             .flat_map(|segment| &segment.blocks)
             .filter(|block| block.count_live_rows() < block.row_count as usize)
+            .filter(|block| !block.has_vector_records)
             .map(|block| block.collection)
             .collect();
         for collection in &manifest.collections {
@@ -153,46 +174,90 @@ impl Store {
         manifest: &Manifest,
         pinned: &HashSet<CollectionId>,
     ) -> io::Result<()> {
-        let handle = &self.storage;
-        let vector_bytes = (manifest.collections.iter())
-            .map(|collection| {
-                (
-                    collection.id,
-                    collection.settings.dimension * size_of::<f32>(),
-                )
-            })
+        let vector_bytes = manifest
+            .collections
+            .iter()
+            .map(|collection| (collection.id, collection.settings.get_vector_bytes()))
             .collect();
-        // The lock is released after each segment, so that checkpoints continue.
-        for record in manifest.segments.iter().map(Some).chain([None]) {
-            handle.wait_for("a peer is downloading the row checkpoint", |shared| {
+        for record in &manifest.segments {
+            self.run_erasure_step(|storage| {
+                storage.erase_dead_rows(record, &vector_bytes, pinned)
+            })?;
+        }
+        self.run_erasure_step(Storage::remove_unused_space)
+    }
+
+    /// Erases the free space of the record files. Returns whether readers keep records of versions
+    /// that expired by `timestamp`.
+    fn erase_records(&self, timestamp: Timestamp) -> io::Result<bool> {
+        let has_pinned_records =
+            self.run_erasure_step(|storage| Ok(storage.release_records(self, timestamp)))?;
+        let mut next_page = Some(0);
+        while let Some(page) = next_page {
+            next_page = self.run_erasure_step(
+                |Storage {
+                     directory,
+                     saved_state,
+                 }| {
+                    saved_state.records.erase_free_space(
+                        &directory.path,
+                        page,
+                        ERASURE_STEP_PAGE_COUNT,
+                    )
+                },
+            )?;
+        }
+        Ok(has_pinned_records)
+    }
+
+    /// Calls `run_step` once no transfer reads the files. Checkpoints continue between two steps.
+    fn run_erasure_step<T>(
+        &self,
+        run_step: impl Fn(&mut Storage) -> io::Result<T>,
+    ) -> io::Result<T> {
+        yield_cpu();
+        self.storage
+            .wait_for("a peer is downloading the row checkpoint", |shared| {
                 let mut storage = shared.storage.lock();
                 if storage.directory.is_any_checkpoint_held() {
                     return None;
                 }
-                let result = finish_erasure(&storage.directory.path).and_then(|()| match record {
-                    Some(record) => storage.erase_dead_rows(record, &vector_bytes, pinned),
-                    None => storage.directory.try_remove_obsolete_files(),
-                });
+                let result =
+                    finish_erasure(&storage.directory.path).and_then(|()| run_step(&mut storage));
                 MutexGuard::unlock_fair(storage);
                 Some(result)
-            })??;
-        }
-        Ok(())
+            })?
     }
 }
 
 impl Storage {
+    /// Frees retired extents. Returns whether some may still hold a version that expired by `timestamp`.
+    fn release_records(&mut self, store: &Store, timestamp: Timestamp) -> bool {
+        self.release_extents(&store.registry);
+        self.saved_state
+            .records
+            .retirements
+            .has_versions_expired_by(timestamp)
+    }
+
     fn erase_dead_rows(
         &mut self,
         record: &SegmentRecord,
         vector_bytes: &HashMap<CollectionId, usize>,
         pinned: &HashSet<CollectionId>,
     ) -> io::Result<()> {
-        let mut segments = self.saved_state.segments.iter_mut();
+        let mut segments = self
+            .saved_state
+            .segments
+            .iter_mut()
+            .map(|(_, segment)| segment);
         let Some(segment) = segments.find(|segment| segment.file.id == record.file.id) else {
             return Ok(());
         };
-        let blocks: Vec<_> = (segment.blocks.iter_mut().zip(&record.blocks))
+        let blocks: Vec<_> = segment
+            .blocks
+            .iter_mut()
+            .zip(&record.blocks)
             .filter(|(block, _)| !pinned.contains(&block.collection))
             .map(|(block, record)| (block.slots.len() - record.count_live_rows(), block, record))
             .filter(|(dead_row_count, block, _)| *dead_row_count > block.erased_row_count)
@@ -202,7 +267,10 @@ impl Storage {
         }
         let mut erasure = Erasure::open(&self.directory.path, record.file.id)?;
         for (_, block, record) in &blocks {
-            erasure.add_block(block, record, vector_bytes.get(&block.collection).copied())?;
+            let result =
+                erasure.add_block(block, record, vector_bytes.get(&block.collection).copied());
+            // The checkpoint of the next purge replaces a segment that cannot be read.
+            result.inspect_err(|_| segment.is_damaged = true)?;
         }
         erasure.commit()?;
         for (dead_row_count, block, _) in blocks {

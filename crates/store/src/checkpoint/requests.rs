@@ -11,7 +11,7 @@ use crate::StoreError;
 use crate::deduplication::{
     DeduplicationWindow, RequestChunk, RequestRecord, RequestRecordV1, WindowSummary,
 };
-use crate::file::{FileFormat, FileReader, FileWriter};
+use crate::file::{FileFormat, FileWriter};
 
 const REQUESTS_FORMAT: FileFormat = FileFormat {
     magic: *b"TGREQSTS",
@@ -72,12 +72,7 @@ pub(super) fn load_requests(
 }
 
 pub(super) fn read_format(path: &Path) -> io::Result<FileFormat> {
-    Ok(
-        match FileReader::read_version(path)? == REQUESTS_FORMAT_V1.version {
-            true => REQUESTS_FORMAT_V1,
-            false => REQUESTS_FORMAT,
-        },
-    )
+    REQUESTS_FORMAT.detect_version(path, REQUESTS_FORMAT_V1)
 }
 
 fn read_requests(
@@ -115,7 +110,7 @@ fn write_requests(
     let id = FileId::generate();
     let format = match cluster_version {
         ClusterVersion::V1 => REQUESTS_FORMAT_V1,
-        ClusterVersion::V2 | ClusterVersion::V3 => REQUESTS_FORMAT,
+        ClusterVersion::V2 | ClusterVersion::V3 | ClusterVersion::V4 => REQUESTS_FORMAT,
     };
     let mut writer = FileWriter::create(&id.get_path(FileKind::Requests, directory), format)?;
     for records in chunks {

@@ -1,22 +1,23 @@
 //! Files of rows.
 //!
-//! Each frame of a segment is a *block* of rows from one collection: first all vectors, so that they
-//! are aligned in a mapping of the file, then for each row its commit timestamp (8 bytes), the
-//! lengths of its id and attributes (4 each), the id and the attributes.
+//! Each frame of a segment is a *block* of rows from one collection: first all vectors, unless they are
+//! in [record files](super::records), then the [entry](super::entry) of each row. So the segments hold
+//! what a table keeps in memory, and a start reads nothing else.
+//!
+//! In the legacy format of cluster versions 2 and 3 they hold whole rows, and long vectors are read
+//! from a mapping of the segment.
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 
-use tidegate_core::command::Upsert;
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
 
-use super::Cancellation;
-use super::manifest::{BlockRecord, FileId, FileKind, SegmentRecord, StoredFile};
-use crate::file::{FileFormat, FileWriter};
-use crate::table::{MappedFile, MappedVector, has_external_vectors};
-use crate::{StoreError, TableView};
+use super::entry::{ENTRY_HEADER_BYTES, Entry};
+use super::load::read_frames;
+use super::manifest::{BlockRecord, FileKind, SegmentRecord, StoredFile};
+use crate::Slot;
+use crate::file::FileFormat;
 
 pub(super) const SEGMENT_FORMAT: FileFormat = FileFormat {
     magic: *b"TGROWSEG",
@@ -24,19 +25,74 @@ pub(super) const SEGMENT_FORMAT: FileFormat = FileFormat {
 };
 
 /// A block fits into the L2 cache while it is encoded, checksummed and copied.
-const BLOCK_BYTES: usize = 256 << 10;
+pub(super) const BLOCK_BYTES: usize = 256 << 10;
 
 /// The unit of parallel loading and of compaction.
-const SEGMENT_BYTES: u64 = 64 << 20;
+pub(super) const SEGMENT_BYTES: u64 = 64 << 20;
 
 /// Replaces the slot of a stored row that is no longer live.
-pub(super) const DEAD_ROW: u32 = u32::MAX;
+pub(super) const DEAD_ROW: Slot = Slot::NONE;
 
 /// An erased row has at least this commit timestamp, which no write reaches.
 pub(super) const ERASED_TIMESTAMP: Timestamp = Timestamp(u64::MAX << 32);
 
-/// The commit timestamp and the two lengths.
-pub(super) const RECORD_HEADER_BYTES: usize = 16;
+/// The most blocks of a segment.
+pub(super) const MAX_BLOCK_COUNT: usize = 1 << (RowIndex::BITS - RowIndex::ROW_BITS);
+
+/// The index of a block in its segment, and that of a row in the block.
+#[derive(Clone, Copy)]
+pub(super) struct RowIndex(pub u32);
+
+impl RowIndex {
+    pub const BITS: u32 = 30;
+    const ROW_BITS: u32 = (BLOCK_BYTES / ENTRY_HEADER_BYTES).ilog2();
+
+    pub fn new(block_index: usize, row_index: usize) -> Self {
+        assert!(block_index < MAX_BLOCK_COUNT && row_index < 1 << Self::ROW_BITS);
+        Self((block_index << Self::ROW_BITS | row_index) as u32)
+    }
+
+    pub fn split(self) -> (usize, usize) {
+        let index = self.0 as usize;
+        (index >> Self::ROW_BITS, index % (1 << Self::ROW_BITS))
+    }
+}
+
+/// What any row of a block has.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BlockLayout {
+    pub has_records: bool,
+    pub has_vector_records: bool,
+    pub has_attribute_records: bool,
+    /// A long vector or long attributes in the block itself.
+    pub has_inline_fields: bool,
+    /// A vector that the table reads from the block.
+    pub is_mapped: bool,
+}
+
+impl BlockLayout {
+    #[inline]
+    pub fn add_row(&mut self, entry: &Entry<'_>, has_external_fields: bool) {
+        self.add_layout(Self {
+            has_records: entry.has_records(),
+            has_vector_records: entry.vector_reference.is_some(),
+            has_attribute_records: entry
+                .attributes_reference
+                .is_some_and(|reference| reference.extent.is_some()),
+            has_inline_fields: has_external_fields && !entry.has_records(),
+            is_mapped: false,
+        });
+    }
+
+    #[inline]
+    fn add_layout(&mut self, other: Self) {
+        self.has_records |= other.has_records;
+        self.has_vector_records |= other.has_vector_records;
+        self.has_attribute_records |= other.has_attribute_records;
+        self.has_inline_fields |= other.has_inline_fields;
+        self.is_mapped |= other.is_mapped;
+    }
+}
 
 /// What the checkpoint thread remembers of a stored block.
 pub(super) struct Block {
@@ -44,10 +100,11 @@ pub(super) struct Block {
     /// The position in the file.
     pub offset: u64,
     pub size_bytes: usize,
+    pub layout: BlockLayout,
     /// The dead rows that have been overwritten with zeros.
     pub erased_row_count: usize,
     /// The slot of each row, or [`DEAD_ROW`].
-    pub slots: Vec<u32>,
+    pub slots: Vec<Slot>,
     /// The size of each row. It is empty for a collection that was dropped before the start.
     pub row_sizes: Vec<RowSize>,
 }
@@ -57,14 +114,14 @@ pub(super) struct Block {
 pub(super) struct RowSize(u16);
 
 impl RowSize {
-    pub fn new(id: &str, vector_bytes: usize, attributes: &str) -> Self {
+    pub fn new(size_bytes: usize) -> Self {
         const {
             assert!(
-                RECORD_HEADER_BYTES + MAX_ID_BYTES + 4 * MAX_DIMENSION + MAX_ATTRIBUTES_BYTES
+                4 * ENTRY_HEADER_BYTES + MAX_ID_BYTES + 4 * MAX_DIMENSION + MAX_ATTRIBUTES_BYTES
                     < 1 << 17
             )
         };
-        Self(((RECORD_HEADER_BYTES + id.len() + vector_bytes + attributes.len()) / 2) as u16)
+        Self((size_bytes / 2) as u16)
     }
 
     pub fn to_bytes(self) -> u64 {
@@ -73,12 +130,12 @@ impl RowSize {
 }
 
 impl Block {
-    pub fn iter_live_slots(&self) -> impl Iterator<Item = u32> {
+    pub fn iter_live_slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.iter().copied().filter(|&slot| slot != DEAD_ROW)
     }
 
     fn create_record(&self) -> BlockRecord {
-        let pack_bits = |slots: &[u32]| {
+        let pack_bits = |slots: &[Slot]| {
             slots
                 .iter()
                 .rfold(0, |bits, &slot| bits << 1 | u8::from(slot != DEAD_ROW))
@@ -87,6 +144,8 @@ impl Block {
             collection: self.collection,
             row_count: self.slots.len() as u32,
             live_rows: self.slots.chunks(8).map(pack_bits).collect(),
+            has_vector_records: self.layout.has_vector_records,
+            has_attribute_records: self.layout.has_attribute_records,
         }
     }
 }
@@ -95,16 +154,73 @@ impl Block {
 pub(super) struct Segment {
     pub file: StoredFile,
     pub blocks: Vec<Block>,
-    /// Whether tables read vectors from the file.
-    pub is_mapped: bool,
+    /// What any block has.
+    pub layout: BlockLayout,
+    /// Whether most of the file belongs to blocks without vectors.
+    pub has_mostly_entries: bool,
+    pub live_bytes: u64,
+    /// The dead rows that are live in the current checkpoint.
+    pub expired_rows: Vec<RowIndex>,
+    /// Makes the next checkpoint write the live rows again, from memory.
+    pub is_damaged: bool,
 }
 
 impl Segment {
-    pub fn estimate_live_bytes(&self) -> u64 {
-        (self.blocks.iter())
-            .flat_map(|block| block.slots.iter().zip(&block.row_sizes))
-            .map(|(&slot, size)| u64::from(slot != DEAD_ROW) * size.to_bytes())
-            .sum()
+    pub fn new(file: StoredFile, blocks: Vec<Block>) -> Self {
+        let (mut layout, mut entry_bytes) = (BlockLayout::default(), 0);
+        for block in &blocks {
+            layout.add_layout(block.layout);
+            entry_bytes += u64::from(block.layout.has_vector_records) * block.size_bytes as u64;
+        }
+        let rows = blocks
+            .iter()
+            .flat_map(|block| block.slots.iter().zip(&block.row_sizes));
+        Self {
+            live_bytes: rows
+                .map(|(&slot, size)| u64::from(slot != DEAD_ROW) * size.to_bytes())
+                .sum(),
+            has_mostly_entries: 2 * entry_bytes > file.summary.size_bytes,
+            file,
+            blocks,
+            layout,
+            expired_rows: Vec::new(),
+            is_damaged: false,
+        }
+    }
+
+    /// Marks the live `row` as dead.
+    #[inline]
+    pub fn expire_row(&mut self, row: RowIndex) {
+        let (block_index, row_index) = row.split();
+        let block = &mut self.blocks[block_index];
+        block.slots[row_index] = DEAD_ROW;
+        self.live_bytes -= block.row_sizes[row_index].to_bytes();
+        self.expired_rows.push(row);
+    }
+
+    /// Marks the rows of each collection that `is_dropped` as dead.
+    pub fn expire_collections(&mut self, is_dropped: impl Fn(CollectionId) -> bool) {
+        for block_index in 0..self.blocks.len() {
+            if is_dropped(self.blocks[block_index].collection) {
+                for row_index in 0..self.blocks[block_index].slots.len() {
+                    if self.blocks[block_index].slots[row_index] != DEAD_ROW {
+                        self.expire_row(RowIndex::new(block_index, row_index));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Reads the whole file, and fails unless its checksums hold.
+    pub fn verify(&self, directory: &Path) -> io::Result<()> {
+        let path = self.file.id.get_path(FileKind::Rows, directory);
+        read_frames(
+            &path,
+            SEGMENT_FORMAT,
+            self.file.summary,
+            self.layout.is_mapped,
+            |_, _| Some(()),
+        )
     }
 
     pub fn create_record(&self) -> SegmentRecord {
@@ -112,217 +228,5 @@ impl Segment {
             file: self.file,
             blocks: self.blocks.iter().map(Block::create_record).collect(),
         }
-    }
-}
-
-/// The vectors of one block, which the table can now read from the file.
-pub(crate) struct VectorMoves {
-    pub collection: CollectionId,
-    /// The timestamp at which `slots` held these vectors.
-    pub timestamp: Timestamp,
-    pub slots: Vec<u32>,
-    file: Arc<MappedFile>,
-    offset: usize,
-    vector_bytes: usize,
-}
-
-impl VectorMoves {
-    pub fn iter(&self) -> impl Iterator<Item = (u32, MappedVector<'_>)> {
-        let offsets = (self.offset..).step_by(self.vector_bytes);
-        self.slots
-            .iter()
-            .copied()
-            .zip(offsets.map(|offset| MappedVector {
-                file: &self.file,
-                offset,
-            }))
-    }
-}
-
-/// Removes the first record from `records`, and returns its commit timestamp, id and attributes.
-pub(super) fn decode_record<'a>(records: &mut &'a [u8]) -> Option<(Timestamp, &'a str, &'a str)> {
-    let timestamp = Timestamp(bytemuck::pod_read_unaligned(records.split_off(..8)?));
-    let [id_bytes, attribute_bytes]: [u32; 2] =
-        bytemuck::pod_read_unaligned(records.split_off(..8)?);
-    if id_bytes as usize > MAX_ID_BYTES || attribute_bytes as usize > MAX_ATTRIBUTES_BYTES {
-        return None;
-    }
-    let id = str::from_utf8(records.split_off(..id_bytes as usize)?).ok()?;
-    let attributes = str::from_utf8(records.split_off(..attribute_bytes as usize)?).ok()?;
-    Some((timestamp, id, attributes))
-}
-
-/// Returns the rows of a block with their commit timestamps. A malformed row is `None`.
-pub(super) fn decode_block(
-    block: &[u8],
-    row_count: usize,
-    vector_bytes: usize,
-) -> impl Iterator<Item = Option<(Upsert<'_>, Timestamp)>> {
-    let mut records = block.get(row_count * vector_bytes..);
-    (0..row_count).map(move |row_index| {
-        let (timestamp, id, attributes) = decode_record(records.as_mut()?)?;
-        let vector = &block[row_index * vector_bytes..][..vector_bytes];
-        Some((
-            Upsert {
-                id,
-                vector,
-                attributes,
-            },
-            timestamp,
-        ))
-    })
-}
-
-struct OpenSegment {
-    id: FileId,
-    writer: FileWriter,
-    blocks: Vec<Block>,
-    /// Index, offset and vector size of each block with external vectors.
-    external_blocks: Vec<(usize, usize, usize)>,
-}
-
-/// Writes rows of one snapshot into as many segments as they need.
-pub(super) struct SegmentWriter<'a> {
-    directory: &'a Path,
-    timestamp: Timestamp,
-    cancellation: &'a Cancellation,
-    open_segment: Option<OpenSegment>,
-    segments: Vec<Segment>,
-    vector_moves: Vec<VectorMoves>,
-    vectors: Vec<u8>,
-    records: Vec<u8>,
-    row_sizes: Vec<RowSize>,
-    slots: Vec<u32>,
-}
-
-impl<'a> SegmentWriter<'a> {
-    pub fn new(directory: &'a Path, timestamp: Timestamp, cancellation: &'a Cancellation) -> Self {
-        Self {
-            directory,
-            timestamp,
-            cancellation,
-            open_segment: None,
-            segments: Vec::new(),
-            vector_moves: Vec::new(),
-            vectors: Vec::new(),
-            records: Vec::new(),
-            row_sizes: Vec::new(),
-            slots: Vec::new(),
-        }
-    }
-
-    pub fn write_rows(&mut self, table: TableView<'_>, slots: &[u32]) -> Result<(), StoreError> {
-        for (slot, row) in table.read_rows_with_vectors(slots.iter().copied()) {
-            self.slots.push(slot);
-            self.row_sizes.push(RowSize::new(
-                row.id,
-                row.vector.get_size_bytes(),
-                row.attributes,
-            ));
-            self.vectors
-                .extend_from_slice(bytemuck::cast_slice(row.vector.read()));
-            self.records.extend(row.commit_timestamp.0.to_le_bytes());
-            self.records.extend((row.id.len() as u32).to_le_bytes());
-            self.records
-                .extend((row.attributes.len() as u32).to_le_bytes());
-            self.records.extend_from_slice(row.id.as_bytes());
-            self.records.extend_from_slice(row.attributes.as_bytes());
-            if self.vectors.len() + self.records.len() >= BLOCK_BYTES {
-                self.write_block(table)?;
-            }
-        }
-        self.write_block(table)
-    }
-
-    fn write_block(&mut self, table: TableView<'_>) -> Result<(), StoreError> {
-        if self.slots.is_empty() {
-            return Ok(());
-        }
-        let segment = match &mut self.open_segment {
-            Some(segment) => segment,
-            None => {
-                let id = FileId::generate();
-                let writer = FileWriter::create(
-                    &id.get_path(FileKind::Rows, self.directory),
-                    SEGMENT_FORMAT,
-                )?;
-                self.open_segment.insert(OpenSegment {
-                    id,
-                    writer,
-                    blocks: Vec::new(),
-                    external_blocks: Vec::new(),
-                })
-            }
-        };
-        let collection = table.get_collection();
-        let is_external = has_external_vectors(collection.settings.dimension);
-        if is_external {
-            segment.writer.retain_cache();
-        }
-        self.vectors.append(&mut self.records);
-        let (size_bytes, offset) = (
-            self.vectors.len(),
-            segment.writer.write_frame(&self.vectors)?,
-        );
-        if is_external {
-            let vector_bytes = collection.settings.dimension * size_of::<f32>();
-            segment
-                .external_blocks
-                .push((segment.blocks.len(), offset as usize, vector_bytes));
-        }
-        segment.blocks.push(Block {
-            collection: collection.id,
-            offset,
-            size_bytes,
-            erased_row_count: 0,
-            slots: self.slots.clone(),
-            row_sizes: self.row_sizes.clone(),
-        });
-        self.vectors.clear();
-        self.slots.clear();
-        self.row_sizes.clear();
-        if segment.writer.get_size_bytes() >= SEGMENT_BYTES {
-            self.commit_segment()?;
-        }
-        self.cancellation.check()
-    }
-
-    fn commit_segment(&mut self) -> io::Result<()> {
-        let Some(OpenSegment {
-            id,
-            writer,
-            blocks,
-            external_blocks,
-        }) = self.open_segment.take()
-        else {
-            return Ok(());
-        };
-        let summary = writer.commit()?;
-        let is_mapped = !external_blocks.is_empty();
-        if is_mapped {
-            let file = MappedFile::open(&id.get_path(FileKind::Rows, self.directory))?;
-            self.vector_moves.extend(external_blocks.into_iter().map(
-                |(index, offset, vector_bytes)| VectorMoves {
-                    collection: blocks[index].collection,
-                    timestamp: self.timestamp,
-                    slots: blocks[index].slots.clone(),
-                    file: Arc::clone(&file),
-                    offset,
-                    vector_bytes,
-                },
-            ));
-        }
-        self.segments.push(Segment {
-            file: StoredFile { id, summary },
-            blocks,
-            is_mapped,
-        });
-        Ok(())
-    }
-
-    /// Returns the durable segments.
-    pub fn finish(mut self) -> io::Result<(Vec<Segment>, Vec<VectorMoves>)> {
-        self.commit_segment()?;
-        Ok((self.segments, self.vector_moves))
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidegate_core::Timestamp;
+use tidegate_core::{ClusterVersion, Timestamp};
 
 use super::clock::WallClock;
 use super::{BUCKET_SHIFT, Bucket, MAX_REMEMBERED_LEAD_MS, WINDOW_MS, get_first_bucket_index};
@@ -24,7 +24,7 @@ const MAX_DROPPED_RANGE_COUNT: usize = if cfg!(test) { 16 } else { 1024 };
 type Buckets = BTreeMap<u64, Bucket>;
 
 /// Replicated state. Its layout is part of the stored format.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Expiry {
     pub(super) clock: WallClock,
     /// Until this time, old buckets stay, because the last jump ahead may yet be corrected.
@@ -49,13 +49,15 @@ impl Expiry {
 
     #[inline]
     pub fn is_dropped(&self, bucket_index: u64) -> bool {
-        (self.dropped_ranges.get(self.find_range_index(bucket_index)))
+        self.dropped_ranges
+            .get(self.find_range_index(bucket_index))
             .is_some_and(|range| range.contains(&bucket_index))
     }
 
     #[inline]
     fn find_range_index(&self, bucket_index: u64) -> usize {
-        (self.dropped_ranges).partition_point(|range| range.end <= bucket_index)
+        self.dropped_ranges
+            .partition_point(|range| range.end <= bucket_index)
     }
 
     /// Calls [`WallClock::record_proposal`], and drops the buckets that are due.
@@ -63,10 +65,11 @@ impl Expiry {
         &mut self,
         proposed: Timestamp,
         applied: Timestamp,
+        version: ClusterVersion,
         buckets: &mut Buckets,
     ) -> Timestamp {
         let previous_ms = self.clock.unix_millis;
-        let timestamp = self.clock.record_proposal(proposed, applied);
+        let timestamp = self.clock.record_proposal(proposed, applied, version);
         let now_ms = self.clock.unix_millis;
         // By then the correct time has passed every id that was stored before the jump.
         let latest_ms = now_ms + MAX_REMEMBERED_LEAD_MS;
@@ -90,7 +93,9 @@ impl Expiry {
         let between_windows = end_index..get_first_bucket_index(commit_ms).max(end_index);
         let is_suspended = now_ms < self.suspended_until_ms;
         let mut entry_count = 0;
-        let reserve = (buckets.range(..first_index)).chain(buckets.range(between_windows));
+        let reserve = buckets
+            .range(..first_index)
+            .chain(buckets.range(between_windows));
         let excess = reserve.rev().skip_while(|&(&index, bucket)| {
             entry_count += bucket.count_entries() + BUCKET_OVERHEAD_ENTRY_COUNT;
             entry_count <= MAX_RESERVE_ENTRY_COUNT && (is_suspended || index >= first_index)
@@ -118,7 +123,8 @@ impl Expiry {
             !current_indexes.iter().any(|index| gap.contains(index))
                 && buckets.range(gap.clone()).next().is_none()
         });
-        let closed_gaps = (unused_gaps.enumerate())
+        let closed_gaps = unused_gaps
+            .enumerate()
             .take_while(|(rank, gap)| *rank < excess_count || gap.is_empty());
         let closed_ends = BTreeSet::from_iter(closed_gaps.map(|(_, gap)| gap.end));
         ranges.dedup_by(|high, low| {
@@ -149,7 +155,12 @@ mod tests {
             }
             let now_ms = true_ms.saturating_add_signed(offset_ms);
             let proposed = Timestamp::from_unix_millis(now_ms);
-            applied = applied.max(expiry.record_proposal(proposed, applied, &mut buckets));
+            applied = applied.max(expiry.record_proposal(
+                proposed,
+                applied,
+                ClusterVersion::CURRENT,
+                &mut buckets,
+            ));
             for index in [now_ms, applied.to_unix_millis()].map(|ms| ms >> BUCKET_SHIFT) {
                 if !expiry.is_dropped(index) {
                     buckets.entry(index).or_default();
@@ -161,7 +172,8 @@ mod tests {
                 let first_index = get_first_bucket_index(ms - (1 << EXPIRY_INTERVAL_SHIFT));
                 first_index..=(ms + MAX_REMEMBERED_LEAD_MS) >> BUCKET_SHIFT
             });
-            let reserve = (buckets.keys())
+            let reserve = buckets
+                .keys()
                 .filter(|index| !windows.iter().any(|window| window.contains(index)));
             assert!(reserve.count() <= MAX_RESERVE_ENTRY_COUNT / BUCKET_OVERHEAD_ENTRY_COUNT);
             assert!(expiry.dropped_ranges.len() <= MAX_DROPPED_RANGE_COUNT);

@@ -10,6 +10,7 @@
 //! which differs only after that clock was set back.
 
 mod clock;
+mod difference;
 mod expiry;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use hashbrown::HashTable;
-use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use serde::{Deserialize, Serialize};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
 use uuid::Uuid;
 
 pub(crate) use self::expiry::Expiry;
@@ -51,10 +53,12 @@ const _: () = assert!(
         && ErrorCode::ALL.len() < 1 << (OUTCOME_BITS - COUNT_BITS)
 );
 
-/// The first result of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Outcome {
+/// The first result of a request. Its layout is part of the peer protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredOutcome {
+    /// The timestamp of the first copy.
     pub timestamp: Timestamp,
+    /// Present in a refusal.
     pub error_code: Option<ErrorCode>,
     /// Absent in a refusal, and in an outcome that was loaded from format version 1.
     pub deleted_count: Option<u32>,
@@ -136,7 +140,7 @@ struct Entry {
 
 impl Entry {
     #[inline]
-    fn new(key: u128, outcome: Outcome) -> Self {
+    fn new(key: u128, outcome: StoredOutcome) -> Self {
         let code_number = outcome.error_code.map_or(0, |code| code as u64 + 1);
         let count = outcome.deleted_count.map_or(NO_COUNT, u64::from);
         let packed = key << OUTCOME_BITS | u128::from(code_number << COUNT_BITS | count);
@@ -151,11 +155,12 @@ impl Entry {
         u128::from_le_bytes(self.packed) >> OUTCOME_BITS
     }
 
-    fn get_outcome(&self) -> Outcome {
+    fn get_outcome(&self) -> StoredOutcome {
         let bits = u128::from_le_bytes(self.packed) as u64 % (1 << OUTCOME_BITS);
-        Outcome {
+        StoredOutcome {
             timestamp: Timestamp(self.timestamp),
-            error_code: (ErrorCode::ALL.into_iter())
+            error_code: ErrorCode::ALL
+                .into_iter()
                 .find(|&code| code as u64 + 1 == bits >> COUNT_BITS),
             deleted_count: (bits & COUNT_MASK).try_into().ok(),
         }
@@ -254,7 +259,10 @@ pub(crate) struct WindowSummary {
 impl WindowSummary {
     pub fn is_needed(&self, record: &RequestRecord) -> bool {
         record.bucket_index >= self.first_bucket_index
-            && (self.expiry.as_ref()).is_none_or(|expiry| !expiry.is_dropped(record.bucket_index))
+            && self
+                .expiry
+                .as_ref()
+                .is_none_or(|expiry| !expiry.is_dropped(record.bucket_index))
     }
 }
 
@@ -308,36 +316,51 @@ impl DeduplicationWindow {
 
     /// Returns the least timestamp of a batch that the leader has `proposed` after `applied`.
     #[inline]
-    pub fn start_batch(&mut self, proposed: Timestamp, applied: Timestamp) -> Timestamp {
+    pub fn start_batch(
+        &mut self,
+        proposed: Timestamp,
+        applied: Timestamp,
+        version: ClusterVersion,
+    ) -> Timestamp {
         match &mut self.expiry {
-            Some(expiry) => expiry.record_proposal(proposed, applied, &mut self.buckets),
+            Some(expiry) => expiry.record_proposal(proposed, applied, version, &mut self.buckets),
             None => proposed,
         }
     }
 
     /// Returns what [`start_batch`](Self::start_batch) would, without its effects.
     #[inline]
-    pub fn predict_batch_start(&self, proposed: Timestamp, applied: Timestamp) -> Timestamp {
+    pub fn predict_batch_start(
+        &self,
+        proposed: Timestamp,
+        applied: Timestamp,
+        version: ClusterVersion,
+    ) -> Timestamp {
         let clock = self.expiry.as_ref().map(|expiry| expiry.clock);
         clock.map_or(proposed, |mut clock| {
-            clock.record_proposal(proposed, applied)
+            clock.record_proposal(proposed, applied, version)
         })
     }
 
     #[inline]
     fn read_clock(&self, timestamp: Timestamp) -> Timestamp {
-        (self.expiry.as_ref()).map_or(timestamp, |expiry| {
+        self.expiry.as_ref().map_or(timestamp, |expiry| {
             Timestamp::from_unix_millis(expiry.clock.unix_millis)
         })
     }
 
     fn get_sorting_end_index(&self, timestamp: Timestamp) -> u64 {
-        (self.read_clock(timestamp).to_unix_millis()).saturating_sub(SORTING_AGE_MS) >> BUCKET_SHIFT
+        self.read_clock(timestamp)
+            .to_unix_millis()
+            .saturating_sub(SORTING_AGE_MS)
+            >> BUCKET_SHIFT
     }
 
     #[inline]
-    fn is_dropped(&self, id: RequestId) -> bool {
-        (self.expiry.as_ref()).is_some_and(|expiry| expiry.is_dropped(id.get_bucket_index()))
+    pub fn is_dropped(&self, id: RequestId) -> bool {
+        self.expiry
+            .as_ref()
+            .is_some_and(|expiry| expiry.is_dropped(id.get_bucket_index()))
     }
 
     /// Returns whether results for `id` are stored and looked up at `timestamp`.
@@ -350,7 +373,7 @@ impl DeduplicationWindow {
     /// Refuses an `id` that is outside both windows, or whose first result may have been dropped.
     #[inline]
     pub fn check_window(&self, id: RequestId, timestamp: Timestamp) -> Result<()> {
-        (id.check_window(self.read_clock(timestamp)))
+        id.check_window(self.read_clock(timestamp))
             .or_else(|error| id.check_window(timestamp).map_err(|_| error))?;
         if self.is_dropped(id) {
             let message = format!(
@@ -363,9 +386,10 @@ impl DeduplicationWindow {
     }
 
     #[inline]
-    pub fn find(&self, id: RequestId) -> Option<Outcome> {
+    pub fn find(&self, id: RequestId) -> Option<StoredOutcome> {
         let (bucket, key) = (self.buckets.get(&id.get_bucket_index())?, id.get_key());
-        let entry = (bucket.unsorted)
+        let entry = bucket
+            .unsorted
             .find(hash_key(key), |entry| entry.get_key() == key)
             .or_else(|| {
                 let index = bucket.sorted.binary_search_by_key(&key, Entry::get_key);
@@ -374,23 +398,9 @@ impl DeduplicationWindow {
         entry.map(Entry::get_outcome)
     }
 
-    /// Returns whether no later command with `id` can apply or be its first copy, because `id` has
-    /// succeeded or its result has been dropped.
-    pub fn is_completed(&self, id: RequestId) -> bool {
-        self.is_dropped(id) || (self.find(id)).is_some_and(|outcome| outcome.error_code.is_none())
-    }
-
-    /// Returns an upper bound, in Unix milliseconds, of the times in the ids that were accepted
-    /// through `timestamp`.
-    pub fn find_max_id_time(&self, timestamp: Timestamp) -> u64 {
-        let now_ms = timestamp.to_unix_millis();
-        let mut buckets = self.buckets.range(..=(now_ms + WINDOW_MS) >> BUCKET_SHIFT);
-        (buckets.next_back()).map_or(now_ms, |(index, _)| now_ms.max((index + 1) << BUCKET_SHIFT))
-    }
-
     /// Stores the outcome of a new `id`, which must be remembered at the outcome's timestamp.
     #[inline]
-    pub fn insert(&mut self, id: RequestId, outcome: Outcome) {
+    pub fn insert(&mut self, id: RequestId, outcome: StoredOutcome) {
         let entry = Entry::new(id.get_key(), outcome);
         let bucket_index = id.get_bucket_index();
         let bucket = self.buckets.entry(bucket_index).or_default();
@@ -474,7 +484,7 @@ mod tests {
                 for error_code in ErrorCode::ALL.map(Some).into_iter().chain([None]) {
                     let (id, outcome) = (
                         create_id(id_ms, &mut random),
-                        Outcome {
+                        StoredOutcome {
                             timestamp,
                             error_code,
                             deleted_count: *[None, Some(0), Some(u32::MAX)]
@@ -492,7 +502,7 @@ mod tests {
                         entry: Entry::new(id.get_key(), outcome),
                     };
                     let entry = RequestRecord::from(&RequestRecordV1::from(&record)).entry;
-                    let expected = Outcome {
+                    let expected = StoredOutcome {
                         deleted_count: None,
                         ..outcome
                     };
@@ -512,7 +522,7 @@ mod tests {
         let mut window = DeduplicationWindow::default();
         window.insert(
             id,
-            Outcome {
+            StoredOutcome {
                 timestamp: Timestamp::from_unix_millis(START_MS),
                 error_code: None,
                 deleted_count: None,
@@ -540,7 +550,7 @@ mod tests {
             );
             window.insert(
                 id,
-                Outcome {
+                StoredOutcome {
                     timestamp,
                     error_code: None,
                     deleted_count: None,

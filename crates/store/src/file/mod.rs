@@ -29,6 +29,7 @@ use std::path::Path;
 
 pub use fault::{check_disk_space, simulate_full_disk};
 pub use reader::FileReader;
+pub(crate) use writer::SYNC_INTERVAL_BYTES;
 pub use writer::{FileSummary, FileWriter};
 
 const HEADER_BYTES: usize = 16;
@@ -51,6 +52,12 @@ pub struct FileFormat {
 }
 
 impl FileFormat {
+    /// Returns `older` if the file at `path` has its version, and otherwise this format.
+    pub fn detect_version(self, path: &Path, older: Self) -> io::Result<Self> {
+        let is_older = FileReader::read_version(path)? == older.version;
+        Ok(if is_older { older } else { self })
+    }
+
     /// Returns the file header and its checksum.
     fn encode_header(self) -> ([u8; HEADER_BYTES], u32) {
         let mut header = [0; HEADER_BYTES];
@@ -88,9 +95,37 @@ fn evict_cached_pages(file: &File, size_bytes: u64) {
     let _ = (file, size_bytes);
 }
 
+/// Starts reading the `size_bytes` at `offset` of `file` into the page cache.
+pub(crate) fn request_pages(file: &File, offset: u64, size_bytes: u64) {
+    // It is only advice, so a refusal is ignored.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(
+        file,
+        offset,
+        size_bytes.try_into().ok(),
+        rustix::fs::Advice::WillNeed,
+    );
+    #[cfg(not(target_os = "linux"))]
+    let _ = (file, offset, size_bytes);
+}
+
 /// Returns a function that prefixes an error's message with `path`.
 pub(crate) fn add_path(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// The cause of an error for a block that the device cannot read.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(crate) struct UnreadableBlock(io::Error);
+
+/// Like [`add_path`], for a failed read. It marks an [`UnreadableBlock`].
+pub(crate) fn describe_read_error(path: &Path, error: io::Error) -> io::Error {
+    match (error.kind(), error.raw_os_error()) {
+        (io::ErrorKind::UnexpectedEof, _) => create_corruption_error(path, "it is truncated"),
+        (kind, Some(libc::EIO)) => io::Error::new(kind, UnreadableBlock(add_path(path)(error))),
+        _ => add_path(path)(error),
+    }
 }
 
 /// Returns the error for a file at `path` whose content is invalid because of `cause`.
@@ -116,7 +151,8 @@ pub fn read_file(path: &Path, format: FileFormat) -> io::Result<Vec<u8>> {
 /// Makes the content of `file` durable. After a failure Linux keeps the unwritten pages readable and
 /// marks them clean, so they are evicted: a later verification must see only what the disk has.
 pub fn sync_file(file: &File) -> io::Result<()> {
-    (file.sync_data()).inspect_err(|_| evict_cached_pages(file, i64::MAX as u64))
+    file.sync_data()
+        .inspect_err(|_| evict_cached_pages(file, i64::MAX as u64))
 }
 
 /// Makes the creations, renames and removals in `directory` durable.
@@ -141,11 +177,27 @@ pub struct DiskSpace {
     pub total_bytes: u64,
     /// The space that this process can still use.
     pub available_bytes: u64,
+    /// The most files and directories.
+    pub total_inodes: u64,
+    /// The files and directories that this process can still create.
+    pub available_inodes: u64,
+}
+
+/// Returns whether `error` comes from a full file system or an exceeded quota.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
 }
 
 /// Measures the file system of `directory`. One that reports no size counts as unlimited.
 pub fn measure_disk(directory: &Path) -> DiskSpace {
     let statistics = rustix::fs::statvfs(directory).ok();
+    let (total_inodes, available_inodes) = match &statistics {
+        Some(statistics) if statistics.f_files > 0 => (statistics.f_files, statistics.f_favail),
+        _ => (u64::MAX, u64::MAX),
+    };
     let statistics = statistics.filter(|statistics| statistics.f_blocks > 0);
     let [total_bytes, available_bytes] = statistics.map_or([u64::MAX; 2], |statistics| {
         [statistics.f_blocks, statistics.f_bavail]
@@ -154,6 +206,8 @@ pub fn measure_disk(directory: &Path) -> DiskSpace {
     DiskSpace {
         total_bytes,
         available_bytes,
+        total_inodes,
+        available_inodes,
     }
 }
 

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use super::{
     FRAME_HEADER_BYTES, FileFormat, FileSummary, HEADER_BYTES, MAX_FRAME_BYTES, add_path,
-    compute_frame_checksum, create_corruption_error, evict_cached_pages, get_padding_bytes,
+    compute_frame_checksum, create_corruption_error, describe_read_error, evict_cached_pages,
+    get_padding_bytes,
 };
 
 const EVICTION_INTERVAL_BYTES: u64 = 4 << 20;
@@ -31,12 +32,24 @@ pub struct FileReader {
 impl FileReader {
     /// Opens `path` and checks that it has `format`.
     pub fn open(path: &Path, format: FileFormat) -> io::Result<Self> {
-        let (file, header, version) = read_header(path)?;
+        let file = File::open(path).map_err(add_path(path))?;
+        Self::from_file(file, path, format, format.version)
+    }
+
+    /// Like [`open`](Self::open), for a `file` that may be a pipe. `path` names it in errors.
+    /// It also accepts the versions from `oldest_version` on.
+    pub fn from_file(
+        mut file: File,
+        path: &Path,
+        format: FileFormat,
+        oldest_version: u32,
+    ) -> io::Result<Self> {
+        let (header, version) = read_header(&mut file, path)?;
         let (expected_header, checksum) = FileFormat { version, ..format }.encode_header();
         if header != expected_header {
             return Err(create_corruption_error(path, "the header is invalid"));
         }
-        if version != format.version {
+        if !(oldest_version..=format.version).contains(&version) {
             let message = format!(
                 "{} has format version {version}, but this program reads version {}",
                 path.display(),
@@ -61,7 +74,8 @@ impl FileReader {
 
     /// Returns the format version in the header of `path`, which only [`open`](Self::open) verifies.
     pub fn read_version(path: &Path) -> io::Result<u32> {
-        Ok(read_header(path)?.2)
+        let mut file = File::open(path).map_err(add_path(path))?;
+        Ok(read_header(&mut file, path)?.1)
     }
 
     /// Leaves the pages that were read in the page cache. By default they are evicted.
@@ -115,7 +129,7 @@ impl FileReader {
             return Err(create_error("has a wrong checksum"));
         }
         let size_bytes = offset + (FRAME_HEADER_BYTES + padded_length) as u64;
-        if length == 0 && self.file.metadata().map_err(add_path(&self.path))?.len() != size_bytes {
+        if length == 0 && self.file.read(&mut [0]).map_err(add_path(&self.path))? > 0 {
             return Err(create_error("ends the file, but more bytes follow"));
         }
         self.summary = FileSummary {
@@ -133,19 +147,16 @@ impl FileReader {
     }
 }
 
-/// Returns the opened file, its header and its format version.
-fn read_header(path: &Path) -> io::Result<(File, [u8; HEADER_BYTES], u32)> {
-    let mut file = File::open(path).map_err(add_path(path))?;
+/// Returns the header of `file` and its format version.
+fn read_header(file: &mut File, path: &Path) -> io::Result<([u8; HEADER_BYTES], u32)> {
     let mut header = [0; HEADER_BYTES];
-    read_part(&mut file, path, &mut header)?;
-    Ok((file, header, u32::from_le_bytes(header.as_chunks().0[2])))
+    read_part(file, path, &mut header)?;
+    Ok((header, u32::from_le_bytes(header.as_chunks().0[2])))
 }
 
 fn read_part(file: &mut File, path: &Path, bytes: &mut [u8]) -> io::Result<()> {
-    file.read_exact(bytes).map_err(|error| match error.kind() {
-        io::ErrorKind::UnexpectedEof => create_corruption_error(path, "it is truncated"),
-        _ => add_path(path)(error),
-    })
+    file.read_exact(bytes)
+        .map_err(|error| describe_read_error(path, error))
 }
 
 impl BufRead for FileReader {

@@ -16,15 +16,46 @@ use super::{
 const STREAM_FRAME_BYTES: usize = 256 << 10;
 
 /// Most unsynchronized bytes. An `fsync` of the log can queue behind this many on a shared disk.
-const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
+pub(crate) const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
 
 /// Identifies the content of a committed file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileSummary {
     /// Size on disk.
     pub size_bytes: u64,
     /// CRC-32 that covers the whole file.
     pub checksum: u32,
+}
+
+impl FileSummary {
+    /// Appends the header of a file with `format` to `output`. With [`Self::encode_frame`], it serves
+    /// a writer that has no [`File`], or that continues an earlier one.
+    pub fn encode_header(format: FileFormat, output: &mut Vec<u8>) -> Self {
+        let (header, checksum) = format.encode_header();
+        output.extend(header);
+        Self {
+            size_bytes: header.len() as u64,
+            checksum,
+        }
+    }
+
+    /// Appends the next frame to `output`. An empty `payload` ends the file.
+    pub fn encode_frame(&mut self, payload: &[u8], output: &mut Vec<u8>) {
+        let (header, padding) = self.start_frame(payload);
+        for part in [header.as_flattened(), payload, padding] {
+            output.extend_from_slice(part);
+            self.size_bytes += part.len() as u64;
+        }
+    }
+
+    /// Adds `payload` to the checksum, and returns the bytes before and after it.
+    fn start_frame(&mut self, payload: &[u8]) -> ([[u8; 4]; 2], &'static [u8]) {
+        assert!(payload.len() <= MAX_FRAME_BYTES);
+        let padding = &[0; FRAME_ALIGNMENT][..get_padding_bytes(payload.len())];
+        self.checksum = compute_frame_checksum(self.checksum, payload, padding);
+        let header = [payload.len() as u32, self.checksum].map(u32::to_le_bytes);
+        (header, padding)
+    }
 }
 
 /// Writes one file, as a byte stream ([`Write`]) or as frames.
@@ -39,7 +70,6 @@ pub struct FileWriter {
     synced_bytes: u64,
     stream_buffer: Vec<u8>,
     is_cache_retained: bool,
-    sync_interval_bytes: u64,
 }
 
 impl FileWriter {
@@ -47,9 +77,10 @@ impl FileWriter {
     pub fn create(path: &Path, format: FileFormat) -> io::Result<Self> {
         let mut temporary_path = path.to_owned();
         temporary_path.as_mut_os_string().push(TEMPORARY_SUFFIX);
+        let file = File::create(&temporary_path).map_err(add_path(&temporary_path))?;
         let (header, checksum) = format.encode_header();
         let mut writer = Self {
-            file: File::create(&temporary_path).map_err(add_path(&temporary_path))?,
+            file,
             path: path.to_owned(),
             temporary_path,
             summary: FileSummary {
@@ -59,7 +90,6 @@ impl FileWriter {
             synced_bytes: 0,
             stream_buffer: Vec::new(),
             is_cache_retained: false,
-            sync_interval_bytes: SYNC_INTERVAL_BYTES,
         };
         writer
             .append(&mut [IoSlice::new(&header)])
@@ -70,11 +100,6 @@ impl FileWriter {
     /// Leaves the written pages in the page cache. By default they are evicted once durable.
     pub fn retain_cache(&mut self) {
         self.is_cache_retained = true;
-    }
-
-    /// Synchronizes only in [`commit`](Self::commit), which is faster on a disk without a log.
-    pub fn defer_sync(&mut self) {
-        self.sync_interval_bytes = u64::MAX;
     }
 
     /// Returns the number of bytes in the file so far.
@@ -106,9 +131,7 @@ impl FileWriter {
     }
 
     fn append_frame(&mut self, payload: &[u8]) -> io::Result<u64> {
-        let padding = &[0; FRAME_ALIGNMENT][..get_padding_bytes(payload.len())];
-        self.summary.checksum = compute_frame_checksum(self.summary.checksum, payload, padding);
-        let header = [payload.len() as u32, self.summary.checksum].map(u32::to_le_bytes);
+        let (header, padding) = self.summary.start_frame(payload);
         let payload_offset = self.summary.size_bytes + FRAME_HEADER_BYTES as u64;
         self.append(&mut [header.as_flattened(), payload, padding].map(IoSlice::new))
             .map_err(add_path(&self.path))?;
@@ -128,7 +151,7 @@ impl FileWriter {
                 Err(error) => return Err(error),
             }
         }
-        if self.summary.size_bytes - self.synced_bytes >= self.sync_interval_bytes {
+        if self.summary.size_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
             self.sync()?;
         }
         Ok(())

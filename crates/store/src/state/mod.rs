@@ -1,15 +1,18 @@
 //! The replicated state and its transition function. Nothing here reads a clock or performs I/O.
 
+mod aliases;
+mod keys;
 mod resolved;
 mod restore;
 mod staged;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use slab::Slab;
-use tidegate_core::command::restore::RestoreCommit;
-use tidegate_core::command::{CommandOutcome, MetadataUpdate, Operation, Progress};
+use tidegate_core::command::restore::{RestoreCommit, RestoredAlias};
+use tidegate_core::command::{CommandOutcome, Condition, Operation, StagingProgress};
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{
@@ -18,16 +21,14 @@ use tidegate_core::{
 
 pub(crate) use self::staged::is_staged_part;
 use crate::catalog::{Catalog, CatalogEntry};
-use crate::checkpoint::VectorMoves;
-use crate::deduplication::{DeduplicationWindow, Outcome, RequestId};
+use crate::deduplication::{DeduplicationWindow, RequestId, StoredOutcome};
 use crate::metadata::check_update;
 use crate::pins::PinRegistry;
 use crate::schedule::TableSchedule;
 use crate::table::{
-    COLLECTION_OVERHEAD_BYTES, PREFETCH_GROUP_SIZE, TableWriter, has_external_vectors,
-    prefetch_rows,
+    COLLECTION_OVERHEAD_BYTES, PREFETCH_GROUP_SIZE, SlotWords, TableWriter, prefetch_rows,
 };
-use crate::write::{Preparation, WritePlan, iterate_ids, measure_updated_rows};
+use crate::write::{Preparation, WritePlan, check_condition, iterate_ids, measure_updated_rows};
 use crate::{CatalogChange, CatalogEvent, ChangeBatch, Collection, Metadata};
 
 /// [`Timestamp::MAX`] is reserved as the expiry of live versions. This limit leaves room for 2^62
@@ -37,12 +38,15 @@ const MAX_PROPOSED_TIMESTAMP: Timestamp = Timestamp(3 << 62);
 /// The effect of a command that passed all checks. Tables are named by their key in the slab.
 enum Plan<'a> {
     NoChange,
-    Create(&'a str, CollectionSettings),
+    Create(&'a str, CollectionSettings, &'a [String]),
+    SetTextAttributes(usize, &'a [String]),
     Drop(usize),
     SetIndexKind(usize, Option<IndexKind>),
     Write(usize, WritePlan<'a>),
-    SetMetadata(MetadataUpdate<'a>),
-    CommitRestore(&'a RestoreCommit<'a>),
+    /// `None` removes the key.
+    SetMetadata(String, Option<&'a [u8]>),
+    CommitRestore(&'a RestoreCommit<'a>, &'a [RestoredAlias<'a>]),
+    MoveAlias(&'a str, Option<usize>),
 }
 
 /// What a batch hands to readers.
@@ -51,10 +55,12 @@ pub(crate) struct BatchEffects {
     pub changes: ChangeBatch,
     /// Each new catalog with the timestamp from which it holds.
     pub catalogs: Vec<(Timestamp, Arc<Catalog>)>,
-    /// The work beyond that which the commands' size suggests, as a number of bytes.
+    /// The size of the row versions that updates derived from stored rows.
     pub derived_bytes: usize,
-    /// The size of the new vectors that stay on the heap until a checkpoint has written them.
-    pub external_vector_bytes: usize,
+    /// The size of upserts that take as long to replay as the filter scans.
+    pub scan_cost_bytes: usize,
+    /// The size of the new vectors and attributes that stay on the heap until a checkpoint has written them.
+    pub external_bytes: usize,
     /// The size of the new row versions, plus the overhead of new collections.
     pub inserted_bytes: usize,
     pub has_metadata_update: bool,
@@ -64,7 +70,8 @@ pub(crate) struct BatchEffects {
 pub(crate) struct State {
     pub timestamp: Timestamp,
     pub catalog: Catalog,
-    pub requests: DeduplicationWindow,
+    /// Shared with the [`Store`](crate::Store). It is never locked while a command is planned or applied.
+    pub requests: Arc<Mutex<DeduplicationWindow>>,
     /// See [`crate::StoreWriter::set_divergent`].
     pub is_divergent: bool,
     tables: Slab<TableWriter>,
@@ -98,9 +105,14 @@ impl State {
         proposed: Timestamp,
         commands: &[impl AsRef<[u8]>],
         registry: &PinRegistry,
+        mut on_success: impl FnMut(&Command<'_>, &str),
     ) -> (Vec<Result<CommandOutcome>>, BatchEffects) {
         let previous = self.timestamp;
-        let proposed = (self.requests).start_batch(proposed.min(MAX_PROPOSED_TIMESTAMP), previous);
+        let proposed = self.requests.lock().start_batch(
+            proposed.min(MAX_PROPOSED_TIMESTAMP),
+            previous,
+            self.catalog.get_cluster_version(),
+        );
         let mut results = Vec::with_capacity(commands.len());
         let mut group = Vec::with_capacity(commands.len().min(PREFETCH_GROUP_SIZE));
         for encoded_group in commands.chunks(PREFETCH_GROUP_SIZE) {
@@ -123,18 +135,21 @@ impl State {
                             max_row_bytes,
                         } => self.apply_staged(command, staged, Some(max_row_bytes), registry),
                         _ => self.apply_at_most_once(command, registry),
-                    },
+                    }
+                    .inspect(|_| {
+                        on_success(command, self.catalog.resolve_alias(command.collection))
+                    }),
                     Err(error) => Err(error.clone()),
                 });
             }
         }
         self.timestamp = proposed.max(self.timestamp);
-        if !self.requests.has_wall_clock()
+        if !self.requests.lock().has_wall_clock()
             && self.catalog.get_cluster_version() >= tidegate_core::ClusterVersion::V2
         {
-            self.requests.enable_wall_clock(previous);
+            self.requests.lock().enable_wall_clock(previous);
         }
-        self.requests.advance(self.timestamp);
+        self.requests.lock().advance(self.timestamp);
         self.expire_staged_writes();
         (results, self.take_effects())
     }
@@ -146,7 +161,7 @@ impl State {
                 return None;
             };
             Some((
-                &self.tables[*self.table_keys.get(command.collection)?],
+                &self.tables[self.find_key(command.collection)?],
                 iterate_ids(write).next()?,
             ))
         }));
@@ -163,23 +178,28 @@ impl State {
             return self.apply(command, registry);
         };
         let id = RequestId::parse(id_bytes)?;
-        let is_remembered = self.requests.is_remembered(id, timestamp);
-        if is_remembered && let Some(outcome) = self.requests.find(id) {
+        let requests = self.requests.lock();
+        let is_remembered = requests.is_remembered(id, timestamp);
+        if is_remembered && let Some(outcome) = requests.find(id) {
+            drop(requests);
             return self.repeat_outcome(command, id, outcome);
         }
-        let result = (self.requests.check_window(id, timestamp))
-            .and_then(|()| self.apply(command, registry));
-        let is_undecided =
-            matches!(&result, Ok(outcome) if outcome.progress == Progress::RowsTooLarge);
+        let window_check = requests.check_window(id, timestamp);
+        drop(requests);
+        let result = window_check.and_then(|()| self.apply(command, registry));
+        let is_undecided = match &result {
+            Ok(outcome) => outcome.progress == StagingProgress::RowsTooLarge,
+            Err(error) => error.code == ErrorCode::Unavailable,
+        };
         if is_remembered && !is_undecided {
             let (error_code, deleted_count) = match &result {
                 _ if self.is_divergent => (Some(ErrorCode::OutcomeUnknown), None),
                 Ok(outcome) => (None, outcome.deleted_count),
                 Err(error) => (Some(error.code), None),
             };
-            self.requests.insert(
+            self.requests.lock().insert(
                 id,
-                Outcome {
+                StoredOutcome {
                     timestamp,
                     error_code,
                     deleted_count,
@@ -191,11 +211,11 @@ impl State {
 
     /// Only the code of a refusal is stored. Its message is derived again if the cause persists.
     #[cold]
-    fn repeat_outcome(
+    pub fn repeat_outcome(
         &self,
         command: &Command<'_>,
         id: RequestId,
-        outcome: Outcome,
+        outcome: StoredOutcome,
     ) -> Result<CommandOutcome> {
         let Some(code) = outcome.error_code else {
             return Ok(CommandOutcome::new(
@@ -210,9 +230,11 @@ impl State {
                 id.uuid, outcome.timestamp
             )));
         }
-        let current_error = (self.requests.check_window(id, outcome.timestamp))
-            .and_then(|()| self.plan(command))
-            .err();
+        let window_check = self.requests.lock().check_window(id, outcome.timestamp);
+        let current_error = match command.operation {
+            Operation::Staged(_) | Operation::BoundedStaged { .. } => window_check.err(),
+            _ => window_check.and_then(|()| self.plan(command)).err(),
+        };
         Err(current_error.filter(|error| error.code == code).unwrap_or_else(|| {
             let message = format!(
                 "request_id {} was refused at timestamp {}, and a repeat returns the first result",
@@ -225,8 +247,9 @@ impl State {
     #[inline]
     fn plan<'a>(&self, command: &'a Command<'_>) -> Result<Plan<'a>> {
         let name = command.collection;
-        let existing_key = self.table_keys.get(name).copied();
+        let existing_key = self.find_key(name);
         let get_key = || existing_key.ok_or_else(|| Error::collection_not_found(name));
+        let get_existing = || existing_key.map(|key| &*self.tables[key].collection);
         match &command.operation {
             Operation::Write(write) => {
                 let key = get_key()?;
@@ -237,36 +260,64 @@ impl State {
             }
             Operation::ConditionalWrite(write) => {
                 let key = get_key()?;
-                Ok(Plan::Write(
-                    key,
-                    WritePlan::prepare_conditional(&self.tables[key], write)?,
-                ))
+                let plan = WritePlan::prepare_conditional(&self.tables[key], write)?;
+                self.check_other_collections(&write.conditions, &plan)?;
+                Ok(Plan::Write(key, plan))
             }
             Operation::ChangeRows { changes, .. }
             | Operation::BoundedChangeRows { changes, .. } => {
                 let key = get_key()?;
-                let plan =
-                    WritePlan::prepare_changes(&self.tables[key], changes, &self.preparation);
-                Ok(Plan::Write(key, plan?))
+                let (table, version) = (&self.tables[key], self.catalog.get_cluster_version());
+                let plan = WritePlan::prepare_changes(table, changes, version, &self.preparation)?;
+                self.check_other_collections(&changes.base.conditions, &plan)?;
+                Ok(Plan::Write(key, plan))
             }
             Operation::Staged(_) | Operation::BoundedStaged { .. } => {
                 unreachable!("a staged write commits as ChangeRows")
             }
-            Operation::CreateCollection(settings) => plan_creation(
-                name,
-                *settings,
-                existing_key.map(|key| self.tables[key].collection.settings),
-            ),
-            Operation::DropCollection => get_key().map(Plan::Drop),
+            Operation::CreateCollection(settings) => {
+                plan_creation(name, *settings, &[], get_existing())
+            }
+            Operation::CreateTextCollection(settings, names) => {
+                plan_creation(name, *settings, names, get_existing())
+            }
+            Operation::SetTextAttributes(names) => {
+                get_key().map(|key| Plan::SetTextAttributes(key, names))
+            }
+            Operation::DropCollection => {
+                let consequence = "delete the alias, or the collection by its own name";
+                self.refuse_alias(name, ErrorCode::FailedPrecondition, consequence)?;
+                get_key().map(Plan::Drop)
+            }
+            Operation::SetAlias(alias) => {
+                let key = get_key()?;
+                self.check_alias(key, alias)?;
+                // An API key that lists only an alias must not keep its collection after it has moved.
+                let consequence = "collection must be the collection's own name";
+                self.refuse_alias(name, ErrorCode::FailedPrecondition, consequence)?;
+                Ok(Plan::MoveAlias(alias, Some(key)))
+            }
+            Operation::DeleteAlias => match self.catalog.find_by_alias(name) {
+                Some(_) => Ok(Plan::MoveAlias(name, None)),
+                None => {
+                    let message = format!("alias {} does not exist", quote(name));
+                    Err(Error::new(ErrorCode::NotFound, message))
+                }
+            },
             Operation::SetIndexKind(kind) => get_key().map(|key| Plan::SetIndexKind(key, *kind)),
             Operation::CommitRestore(commit) => {
-                self.check_restore(commit)?;
-                Ok(Plan::CommitRestore(commit))
+                self.check_restore(commit, &[])?;
+                Ok(Plan::CommitRestore(commit, &[]))
+            }
+            Operation::CommitRestoreWithAliases(commit, aliases) => {
+                self.check_restore(commit, aliases)?;
+                Ok(Plan::CommitRestore(commit, aliases))
             }
             Operation::SetMetadata(update) => {
                 check_update(update, self.catalog.metadata.get(update.key))?;
-                Ok(Plan::SetMetadata(*update))
+                Ok(Plan::SetMetadata(update.key.to_owned(), update.value))
             }
+            Operation::SetKey(value) => self.plan_key_change(name, *value),
         }
     }
 
@@ -277,11 +328,11 @@ impl State {
             max_row_bytes,
             ..
         } = &command.operation
-            && let Some(&key) = self.table_keys.get(command.collection)
+            && let Some(key) = self.find_key(command.collection)
             && measure_updated_rows(&self.tables[key], changes) > *max_row_bytes
         {
             return Ok(CommandOutcome {
-                progress: Progress::RowsTooLarge,
+                progress: StagingProgress::RowsTooLarge,
                 ..CommandOutcome::new(self.timestamp, None)
             });
         }
@@ -292,21 +343,56 @@ impl State {
                 let table = &mut self.tables[key];
                 let effects = plan.apply(table, &mut self.preparation, self.timestamp, registry);
                 self.effects.derived_bytes += effects.derived_bytes;
+                self.effects.scan_cost_bytes += effects.scan_cost_bytes;
                 deleted_count = Some(effects.deleted_count);
                 self.changed_tables.push(key);
             }
-            Plan::Create(name, settings) => self.create_collection(Collection {
+            Plan::Create(name, settings, text_attributes) => self.create_collection(Collection {
                 id: CollectionId(self.timestamp),
                 name: name.to_owned(),
                 settings,
                 index_kind: None,
+                text_attributes: text_attributes.to_vec(),
+                aliases: Vec::new(),
             }),
+            Plan::SetTextAttributes(key, names) => self.set_text_attributes(key, names),
             Plan::Drop(key) => self.drop_collection(key),
             Plan::SetIndexKind(key, kind) => self.set_index_kind(key, kind),
-            Plan::CommitRestore(commit) => self.commit_restore(commit),
-            Plan::SetMetadata(update) => self.set_metadata(update),
+            Plan::CommitRestore(commit, aliases) => self.commit_restore(commit, aliases),
+            Plan::MoveAlias(alias, target) => self.move_alias(alias, target),
+            Plan::SetMetadata(key, value) => self.set_metadata(key, value),
         }
         Ok(CommandOutcome::new(self.timestamp, deleted_count))
+    }
+
+    /// Checks those of `conditions` that name a collection.
+    fn check_other_collections(
+        &self,
+        conditions: &[Condition<'_>],
+        plan: &WritePlan<'_>,
+    ) -> Result<()> {
+        for (index, condition) in conditions.iter().enumerate() {
+            let Some(name) = condition.collection else {
+                continue;
+            };
+            let key = self.find_key(name).ok_or_else(|| {
+                let cause = Error::collection_not_found(name);
+                Error::new(
+                    cause.code,
+                    format!("conditions[{index}]: {}", cause.message),
+                )
+            })?;
+            check_condition(index, condition, &self.tables[key], plan.get_scope())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the key of the table that has `name` as its name or as an alias.
+    #[inline]
+    fn find_key(&self, name: &str) -> Option<usize> {
+        self.table_keys
+            .get(self.catalog.resolve_alias(name))
+            .copied()
     }
 
     fn find_table_key(&self, id: CollectionId) -> Option<usize> {
@@ -314,17 +400,17 @@ impl State {
         Some(self.table_keys[&entry.collection.name])
     }
 
-    fn set_metadata(&mut self, update: MetadataUpdate<'_>) {
+    fn set_metadata(&mut self, key: String, value: Option<&[u8]>) {
         let entries = &mut self.catalog.metadata;
-        match update.value {
+        match value {
             Some(value) => {
                 let metadata = Metadata {
                     timestamp: self.timestamp,
                     value: value.into(),
                 };
-                entries.insert_mut(update.key.to_owned(), metadata);
+                entries.insert_mut(key, metadata);
             }
-            None => drop(entries.remove_mut(update.key)),
+            None => drop(entries.remove_mut(&key)),
         }
         // An unsupported version stops the node before any reader sees it.
         self.catalog.get_cluster_version();
@@ -366,7 +452,9 @@ impl State {
     fn set_index_kind(&mut self, key: usize, index_kind: Option<IndexKind>) {
         let table = &mut self.tables[key];
         Arc::make_mut(&mut table.collection).index_kind = index_kind;
-        (self.catalog.rebuild_timestamps).insert_mut(table.collection.id, self.timestamp);
+        self.catalog
+            .rebuild_timestamps
+            .insert_mut(table.collection.id, self.timestamp);
         self.catalog.insert(create_catalog_entry(table));
         let ChangeBatch {
             created, updated, ..
@@ -381,6 +469,17 @@ impl State {
             None => updated.push(Arc::clone(&collection)),
         }
         self.record_event(collection, CatalogChange::Defined);
+    }
+
+    fn set_text_attributes(&mut self, key: usize, names: &[String]) {
+        let table = &mut self.tables[key];
+        if table.collection.text_attributes == names {
+            return;
+        }
+        Arc::make_mut(&mut table.collection).text_attributes = names.to_vec();
+        self.catalog.insert(create_catalog_entry(table));
+        let collection = Arc::clone(&table.collection);
+        self.record_event(collection, CatalogChange::TextAttributesSet);
     }
 
     fn record_event(&mut self, collection: Arc<Collection>, change: CatalogChange) {
@@ -410,11 +509,7 @@ impl State {
                 continue;
             };
             effects.inserted_bytes += table.take_inserted_bytes();
-            let dimension = table.collection.settings.dimension;
-            if has_external_vectors(dimension) {
-                effects.external_vector_bytes +=
-                    changes.inserted.len() * dimension * size_of::<f32>();
-            }
+            effects.external_bytes += table.take_external_bytes();
             if !changes.expired.is_empty() {
                 self.reclamations.schedule(key, self.timestamp);
             }
@@ -442,12 +537,19 @@ impl State {
         }
     }
 
-    /// Serves vectors from a checkpoint file. This changes nothing that a reader can observe.
-    pub fn move_vectors(&mut self, moves: &VectorMoves, registry: &PinRegistry) {
-        if let Some(key) = self.find_table_key(moves.collection) {
-            self.tables[key].move_vectors(moves.iter(), moves.timestamp, registry);
+    /// Lets [`reclaim`](Self::reclaim) free what a checkpoint has replaced in the table `id`.
+    pub fn schedule_reclamation(&mut self, id: CollectionId) {
+        if let Some(key) = self.find_table_key(id) {
             self.reclamations.schedule(key, Timestamp::ZERO);
         }
+    }
+
+    /// Returns the slots of each table that were filled or expired since the last call.
+    pub fn take_unsaved_slots(&mut self) -> Vec<(CollectionId, SlotWords)> {
+        let tables = self.tables.iter_mut();
+        tables
+            .filter_map(|(_, table)| Some((table.collection.id, table.take_unsaved_slots()?)))
+            .collect()
     }
 }
 
@@ -458,24 +560,34 @@ fn create_catalog_entry(table: &TableWriter) -> CatalogEntry {
     }
 }
 
-fn plan_creation(
-    name: &str,
+/// Empty `text_attributes` agree with those of any `existing` collection, so that a program which
+/// creates its collection at every start keeps working after the list was changed.
+fn plan_creation<'a>(
+    name: &'a str,
     settings: CollectionSettings,
-    existing: Option<CollectionSettings>,
-) -> Result<Plan<'_>> {
+    text_attributes: &'a [String],
+    existing: Option<&Collection>,
+) -> Result<Plan<'a>> {
     validate_collection_name(name)?;
     validate_range("dimension", settings.dimension, 1, MAX_DIMENSION)?;
-    match existing {
-        None => Ok(Plan::Create(name, settings)),
+    if let Some(existing) = existing.filter(|_| !text_attributes.is_empty())
+        && BTreeSet::from_iter(&existing.text_attributes) != BTreeSet::from_iter(text_attributes)
+    {
+        let message = format!(
+            "collection {} exists with text_attributes {}, not {}; PATCH changes them",
+            quote(name),
+            quote(&existing.text_attributes.join(", ")),
+            quote(&text_attributes.join(", "))
+        );
+        return Err(Error::new(ErrorCode::AlreadyExists, message));
+    }
+    match existing.map(|collection| collection.settings) {
+        None => Ok(Plan::Create(name, settings, text_attributes)),
         Some(existing) if existing == settings => Ok(Plan::NoChange),
         Some(existing) => {
             let message = format!(
-                "collection {} exists with dimension {} and metric {}, not dimension {} and metric {}",
-                quote(name),
-                existing.dimension,
-                existing.metric,
-                settings.dimension,
-                settings.metric
+                "collection {} exists with {existing}, not {settings}",
+                quote(name)
             );
             Err(Error::new(ErrorCode::AlreadyExists, message))
         }

@@ -5,9 +5,11 @@ use tidegate_core::validation::{quote, validate_id, validate_range};
 use tidegate_core::{CollectionId, Error, Result, Timestamp};
 
 use super::{BatchEffects, MAX_PROPOSED_TIMESTAMP, State};
+use crate::deduplication::RequestRecord;
+use crate::difference::Header;
 use crate::table::{PREFETCH_GROUP_SIZE, prefetch_rows};
 use crate::write::validate_upsert;
-use crate::{Collection, Effect, ResolvedChange};
+use crate::{Collection, Effect, Metadata, ResolvedChange};
 
 impl State {
     pub fn apply_resolved(
@@ -39,6 +41,32 @@ impl State {
         Ok(self.take_effects())
     }
 
+    /// Adds the metadata and the deduplication window of a source to the batch of `effects`.
+    pub fn apply_header(
+        &mut self,
+        header: &Header,
+        requests: &[RequestRecord],
+        effects: &mut BatchEffects,
+    ) {
+        self.discard_prepared_writes();
+        let create_entry = |(key, timestamp, value): &(String, Timestamp, Vec<u8>)| {
+            let (timestamp, value) = (*timestamp, value[..].into());
+            (key.clone(), Metadata { timestamp, value })
+        };
+        self.catalog.metadata = header.metadata.iter().map(create_entry).collect();
+        self.catalog.rebuild_timestamps = header.rebuild_timestamps.iter().copied().collect();
+        // An unsupported version stops the node before any reader sees it.
+        self.catalog.get_cluster_version();
+        effects.has_metadata_update = true;
+        effects
+            .catalogs
+            .push((self.timestamp, self.catalog.clone().into()));
+        let expiry = header.request_expiry.clone();
+        self.requests
+            .lock()
+            .merge_records(requests, header.timestamp, expiry);
+    }
+
     /// Applies `change` to the table `key`, and returns the key of its collection afterwards.
     fn apply_change(
         &mut self,
@@ -64,11 +92,14 @@ impl State {
             (Effect::Define(collection), Some(key)) => {
                 let current = &self.tables[key].collection;
                 let is_renamed = collection.name != current.name;
-                let is_rebuilt = !is_renamed || collection.index_kind != current.index_kind;
+                let is_rebuilt =
+                    **collection == **current || collection.index_kind != current.index_kind;
                 if is_renamed {
                     self.validate_definition(change.collection, collection)?;
                     self.rename_collection(key, &collection.name);
                 }
+                self.set_text_attributes(key, &collection.text_attributes);
+                self.set_aliases(key, collection.aliases.clone());
                 if is_rebuilt {
                     self.set_index_kind(key, collection.index_kind);
                 }

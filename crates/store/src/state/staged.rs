@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
-use tidegate_core::command::{CommandOutcome, Operation, Progress, RowChanges};
-use tidegate_core::{CollectionId, Command, Error, Result, Timestamp};
+use tidegate_core::command::{CommandOutcome, Operation, RowChanges, StagingProgress};
+use tidegate_core::{ClusterVersion, CollectionId, Command, Error, Result, Timestamp};
 
 use super::State;
 use crate::cluster_version::decode_part;
@@ -28,6 +28,8 @@ const MAX_BLOCKED_STEPS: usize = 100;
 
 struct PreparedWrite {
     collection: CollectionId,
+    /// Decides the meaning of the filters.
+    version: ClusterVersion,
     preparation: Preparation,
     /// For each other write, its steps that were blocked since the last step of this one.
     blocked_step_counts: BTreeMap<u128, usize>,
@@ -41,7 +43,8 @@ impl PreparedWrites {
     /// Returns the write that has prepared updates of `collection`. There is only one: each would
     /// hold a copy of the rows, and the first commit would outdate the others' work.
     fn find_updater(&mut self, collection: CollectionId) -> Option<(&String, &mut PreparedWrite)> {
-        (self.0.iter_mut())
+        self.0
+            .iter_mut()
             .find(|(_, write)| write.collection == collection && write.preparation.has_updates())
     }
 
@@ -56,7 +59,8 @@ impl PreparedWrites {
 
 /// Returns whether the metadata `key` is that of a part.
 pub(crate) fn is_staged_part(key: &str) -> bool {
-    (key.strip_prefix(KEY_PREFIX)).is_some_and(|suffix| suffix.contains('/'))
+    key.strip_prefix(KEY_PREFIX)
+        .is_some_and(|suffix| suffix.contains('/'))
 }
 
 fn create_missing_parts_error() -> Error {
@@ -92,10 +96,17 @@ impl State {
                         .prepared_writes
                         .find_updater(write.collection)
                         .is_none();
-                    let table = &mut self.tables[self.table_keys[command.collection]];
-                    let progress =
-                        (write.preparation).run_step(table, &parts, budget, may_update, registry);
-                    if progress == Ok(Progress::Blocked) {
+                    let table_key = self.find_table_key(write.collection);
+                    let table = &mut self.tables[table_key.expect("the collection exists")];
+                    let progress = write.preparation.run_step(
+                        table,
+                        &parts,
+                        write.version,
+                        budget,
+                        may_update,
+                        registry,
+                    );
+                    if progress == Ok(StagingProgress::Blocked) {
                         self.record_blocked_step(write.collection, staged.write_id);
                     }
                     write.blocked_step_counts.clear();
@@ -103,7 +114,7 @@ impl State {
                     self.prepared_writes.0.insert(key, write);
                     outcome.progress = progress?;
                     if max_row_bytes.is_some_and(|max_bytes| row_bytes > max_bytes) {
-                        outcome.progress = Progress::RowsTooLarge;
+                        outcome.progress = StagingProgress::RowsTooLarge;
                     }
                 }
             }
@@ -152,7 +163,8 @@ impl State {
 
     /// Removes the staged writes whose lease has ended.
     pub(super) fn expire_staged_writes(&mut self) {
-        let expired_keys: Vec<String> = (self.iterate_metadata(KEY_PREFIX))
+        let expired_keys: Vec<String> = self
+            .iterate_metadata(KEY_PREFIX)
             .filter(|(key, lease)| {
                 self.timestamp.saturating_duration_since(lease.timestamp) > LEASE_DURATION
                     && !is_staged_part(key)
@@ -167,15 +179,25 @@ impl State {
     /// Returns the write's preparation for the collection that has `name` now, if there is one.
     fn take_prepared_write(&mut self, key: &str, name: &str) -> Option<PreparedWrite> {
         let collection = self.catalog.find_by_name(name)?.collection.id;
-        if (self.prepared_writes.0.get(key)).is_some_and(|write| write.collection != collection) {
+        let version = self.catalog.get_cluster_version();
+        if self
+            .prepared_writes
+            .0
+            .get(key)
+            .is_some_and(|write| (write.collection, write.version) != (collection, version))
+        {
             self.discard_prepared_write(key);
         }
         Some(
-            (self.prepared_writes.0.remove(key)).unwrap_or_else(|| PreparedWrite {
-                collection,
-                preparation: Preparation::default(),
-                blocked_step_counts: BTreeMap::new(),
-            }),
+            self.prepared_writes
+                .0
+                .remove(key)
+                .unwrap_or_else(|| PreparedWrite {
+                    collection,
+                    version,
+                    preparation: Preparation::default(),
+                    blocked_step_counts: BTreeMap::new(),
+                }),
         )
     }
 
@@ -191,16 +213,15 @@ impl State {
         }
     }
 
-    fn iterate_metadata<'a>(
+    pub(super) fn iterate_metadata<'a>(
         &'a self,
         prefix: &'a str,
     ) -> impl Iterator<Item = (&'a String, &'a Metadata)> {
         use std::ops::Bound::{Included, Unbounded};
-        (self
-            .catalog
+        self.catalog
             .metadata
-            .range::<str, _>((Included(prefix), Unbounded)))
-        .take_while(move |(key, _)| key.starts_with(prefix))
+            .range::<str, _>((Included(prefix), Unbounded))
+            .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
     fn list_parts(&self, key: &str) -> Vec<Arc<[u8]>> {
@@ -211,7 +232,9 @@ impl State {
     /// Replaces the newest catalog instead of adding one. Only the latest snapshot needs the staged
     /// values, and past catalogs would keep them for as long as a subscriber is idle.
     fn record_staged_values(&mut self) {
-        (self.effects.catalogs).push((Timestamp::ZERO, Arc::new(self.catalog.clone())));
+        self.effects
+            .catalogs
+            .push((Timestamp::ZERO, Arc::new(self.catalog.clone())));
     }
 
     fn store_staged_value(&mut self, key: String, value: &[u8]) {
@@ -229,6 +252,12 @@ impl State {
             self.catalog.metadata.remove_mut(&key);
         }
         self.record_staged_values();
+    }
+
+    pub(super) fn discard_prepared_writes(&mut self) {
+        while let Some((_, write)) = self.prepared_writes.0.pop_first() {
+            self.release_slots(write);
+        }
     }
 
     fn discard_prepared_write(&mut self, key: &str) {

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use arc_swap::ArcSwap;
+use smallvec::SmallVec;
 use tidegate_core::RowKey;
 use tidegate_kernels::{AlignedBuffer, prefetch};
 
@@ -124,18 +125,17 @@ impl Buckets {
         prefetch(&self.get_buckets()[self.get_home_index(tag)]);
     }
 
-    /// Tests every entry that can have the home bucket of `tag`.
+    /// Tests the entries of every bucket that can hold one with the home bucket of `tag`.
     #[inline]
-    fn find_map_entry<T>(
+    fn find_map_bucket<T>(
         &self,
         tag: Tag,
-        mut test_entry: impl FnMut(u64) -> Option<T>,
+        mut test_entries: impl FnMut([u64; BUCKET_ENTRIES]) -> Option<T>,
     ) -> Option<T> {
         for (displacement, (_, bucket)) in self.probe(tag).enumerate() {
-            for word in &bucket[..BUCKET_ENTRIES] {
-                if let Some(result) = test_entry(word.load(Ordering::Acquire)) {
-                    return Some(result);
-                }
+            let entries = std::array::from_fn(|index| bucket[index].load(Ordering::Acquire));
+            if let Some(result) = test_entries(entries) {
+                return Some(result);
             }
             if bucket[BUCKET_ENTRIES].load(Ordering::Acquire) == 0
                 || displacement >= self.max_displacement.load(Ordering::Acquire)
@@ -148,10 +148,43 @@ impl Buckets {
 
     #[inline]
     fn find_map<T>(&self, tag: Tag, mut test_slot: impl FnMut(u32) -> Option<T>) -> Option<T> {
-        self.find_map_entry(tag, |entry| {
-            (get_entry_tag(entry) == tag && entry != VACANT)
-                .then(|| test_slot(get_entry_slot(entry)))?
+        self.find_map_bucket(tag, |entries| {
+            // The position of a match is random, so a branch for each entry would be mispredicted.
+            let mut matches = (0..BUCKET_ENTRIES).fold(0u32, |mask, index| {
+                let is_match = (get_entry_tag(entries[index]) == tag) & (entries[index] != VACANT);
+                mask | u32::from(is_match) << index
+            });
+            while matches != 0 {
+                let entry = entries[matches.trailing_zeros() as usize];
+                if let Some(result) = test_slot(get_entry_slot(entry)) {
+                    return Some(result);
+                }
+                matches &= matches - 1;
+            }
+            None
         })
+    }
+
+    /// Adds an entry while other threads do the same.
+    #[inline]
+    fn insert_concurrently(&self, tag: Tag, slot: u32) {
+        let (entry, ordering) = (encode_entry(tag, slot), Ordering::Relaxed);
+        let claim_word = |word: &AtomicU64| {
+            word.load(ordering) == VACANT
+                && word
+                    .compare_exchange(VACANT, entry, ordering, ordering)
+                    .is_ok()
+        };
+        for (displacement, (_, [entries @ .., overflow_count])) in self.probe(tag).enumerate() {
+            if entries.iter().any(claim_word) {
+                if displacement > self.max_displacement.load(ordering) {
+                    self.max_displacement.fetch_max(displacement, ordering);
+                }
+                return;
+            }
+            overflow_count.fetch_add(1, ordering);
+        }
+        unreachable!("the id index is full")
     }
 
     /// Replaces the word `old` by `new` and returns the index of its bucket. One of them may be
@@ -205,11 +238,14 @@ impl IdIndex {
         tags.iter().for_each(|&tag| buckets.prefetch(tag));
         let mut entries = Vec::new();
         for tag in tags {
-            buckets.find_map_entry(tag, |entry| {
-                if entry != VACANT
-                    && buckets.get_home_index(get_entry_tag(entry)) == buckets.get_home_index(tag)
-                {
-                    entries.push((get_entry_tag(entry), get_entry_slot(entry)));
+            buckets.find_map_bucket(tag, |bucket| {
+                for entry in bucket {
+                    if entry != VACANT
+                        && buckets.get_home_index(get_entry_tag(entry))
+                            == buckets.get_home_index(tag)
+                    {
+                        entries.push((get_entry_tag(entry), get_entry_slot(entry)));
+                    }
                 }
                 None::<()>
             });
@@ -217,13 +253,43 @@ impl IdIndex {
         let end_key = keys.next();
         let last_key = end_key.map_or(u64::MAX, |key| key.0 - 1);
         entries.extend(
-            (self.overflow).list_range((first_key.0 >> 32) as u32..=(last_key >> 32) as u32),
+            self.overflow
+                .list_range((first_key.0 >> 32) as u32..=(last_key >> 32) as u32),
         );
         (entries, end_key)
     }
 
     pub fn prefetch(&self, tag: Tag) {
         self.buckets.load().prefetch(tag);
+    }
+
+    /// Returns the first slot with the tag of each of `keys`, without the overflow. The loads overlap.
+    pub fn find_first_slots(&self, keys: &[RowKey]) -> SmallVec<[u32; PREFETCH_GROUP_SIZE]> {
+        let (buckets, tags) = (
+            self.buckets.load(),
+            keys.iter().map(|&key| Tag::from_key(key)),
+        );
+        tags.clone().for_each(|tag| buckets.prefetch(tag));
+        tags.filter_map(|tag| buckets.find_map(tag, Some)).collect()
+    }
+
+    /// Returns all slots with the tags of `keys`, the overflow included. The loads overlap.
+    pub fn list_slots(&self, keys: &[RowKey]) -> SmallVec<[u32; PREFETCH_GROUP_SIZE]> {
+        let (buckets, tags) = (
+            self.buckets.load(),
+            keys.iter().map(|&key| Tag::from_key(key)),
+        );
+        tags.clone().for_each(|tag| buckets.prefetch(tag));
+        let mut slots = SmallVec::new();
+        let mut push_slot = |slot| {
+            slots.push(slot);
+            None::<()>
+        };
+        for tag in tags {
+            buckets.find_map(tag, &mut push_slot);
+            self.find_map_overflow(tag, None, &mut push_slot);
+        }
+        slots
     }
 
     /// Returns the first result of `test_slot` among the slots that have `tag`, without the overflow.
@@ -242,7 +308,9 @@ impl IdIndex {
         if let Some(id) = id {
             return test_slot(self.overflow.find_slot(tag, id)?);
         }
-        let entries = (self.overflow).list_range(tag.get_key_prefix()..=tag.get_key_prefix());
+        let entries = self
+            .overflow
+            .list_range(tag.get_key_prefix()..=tag.get_key_prefix());
         entries.into_iter().find_map(|(_, slot)| test_slot(slot))
     }
 }
@@ -260,21 +328,56 @@ pub(crate) struct IdIndexWriter {
     growth: Option<Growth>,
 }
 
-impl IdIndexWriter {
+/// Fills an index from several threads before any reader exists.
+pub(crate) struct IdIndexLoader {
+    buckets: Buckets,
+    overflow: IdOverflow,
+    entry_count: AtomicUsize,
+}
+
+impl IdIndexLoader {
     pub fn with_capacity(entry_count: usize) -> Self {
-        let buckets = Arc::new(Buckets::new(entry_count.div_ceil(MAX_MEAN_ENTRIES)));
-        let shared = Arc::new(IdIndex {
-            buckets: ArcSwap::new(Arc::clone(&buckets)),
-            overflow: IdOverflow::default(),
-        });
         Self {
-            shared,
-            buckets,
-            entry_count: 0,
-            growth: None,
+            buckets: Buckets::new(entry_count.div_ceil(MAX_MEAN_ENTRIES)),
+            overflow: IdOverflow::default(),
+            entry_count: AtomicUsize::new(0),
         }
     }
 
+    /// Inserts `rows` with distinct new ids, which are in the slots from `first_slot` on.
+    pub fn insert_consecutive(&self, first_slot: u32, rows: &[(Tag, &str)]) {
+        let mut entry_count = 0;
+        for (index, &(tag, id)) in rows.iter().enumerate() {
+            if let Some(&(tag, _)) = rows.get(index + PREFETCH_GROUP_SIZE) {
+                self.buckets.prefetch(tag);
+            }
+            let slot = first_slot + index as u32;
+            if self.buckets.can_insert(tag) {
+                self.buckets.insert_concurrently(tag, slot);
+                entry_count += 1;
+            } else {
+                self.overflow.insert(tag, id, slot);
+            }
+        }
+        self.entry_count.fetch_add(entry_count, Ordering::Relaxed);
+    }
+
+    pub(super) fn finish(self) -> IdIndexWriter {
+        let buckets = Arc::new(self.buckets);
+        let shared = Arc::new(IdIndex {
+            buckets: ArcSwap::new(Arc::clone(&buckets)),
+            overflow: self.overflow,
+        });
+        IdIndexWriter {
+            shared,
+            buckets,
+            entry_count: self.entry_count.into_inner(),
+            growth: None,
+        }
+    }
+}
+
+impl IdIndexWriter {
     #[inline]
     pub fn get_shared(&self) -> &Arc<IdIndex> {
         &self.shared
@@ -283,16 +386,6 @@ impl IdIndexWriter {
     #[inline]
     pub fn prefetch(&self, tag: Tag) {
         self.buckets.prefetch(tag);
-    }
-
-    /// Inserts `rows` with distinct new ids, which are in the slots from `first_slot` on.
-    pub fn insert_consecutive(&mut self, first_slot: u32, rows: &[(RowKey, &str)]) {
-        for (index, &(key, id)) in rows.iter().enumerate() {
-            if let Some(&(key, _)) = rows.get(index + PREFETCH_GROUP_SIZE) {
-                self.prefetch(Tag::from_key(key));
-            }
-            self.insert(Tag::from_key(key), id, first_slot + index as u32);
-        }
     }
 
     /// Adds an entry for the row `id`, which has none.
@@ -314,10 +407,9 @@ impl IdIndexWriter {
     /// Returns the slot of the row `id`. `has_id` tests whether a slot holds that row.
     #[inline]
     pub fn find(&self, tag: Tag, id: &str, mut has_id: impl FnMut(u32) -> bool) -> Option<u32> {
-        (self
-            .buckets
-            .find_map(tag, |slot| has_id(slot).then_some(slot)))
-        .or_else(|| self.shared.overflow.find_slot(tag, id))
+        self.buckets
+            .find_map(tag, |slot| has_id(slot).then_some(slot))
+            .or_else(|| self.shared.overflow.find_slot(tag, id))
     }
 
     /// Inserts (`old_slot` is `None`), removes (`new_slot` is `None`) or changes an entry.
@@ -383,7 +475,7 @@ mod tests {
         const ROW_COUNT: u32 = 4000;
         // Equal tags, and different tags with one home bucket.
         for tag_step in [0, 1 << 12] {
-            let mut index = IdIndexWriter::with_capacity(0);
+            let mut index = IdIndexLoader::with_capacity(0).finish();
             let rows =
                 (0..ROW_COUNT).map(|slot| (Tag(slot * tag_step + 5), slot.to_string(), slot));
             for (tag, id, slot) in rows.clone() {
@@ -427,7 +519,7 @@ mod tests {
         // With 50 distinct tags, most entries are displaced.
         for (tag_count, operation_count) in [(50, 3_000), (u32::MAX, 100_000)] {
             let mut random = StdRng::seed_from_u64(1);
-            let mut index = IdIndexWriter::with_capacity(0);
+            let mut index = IdIndexLoader::with_capacity(0).finish();
             let (mut present, mut absent) = (Vec::<(Tag, u32)>::new(), Vec::new());
             for slot in 0..operation_count {
                 if present.is_empty() || random.random_bool(0.6) {

@@ -31,7 +31,9 @@ pub(super) struct IdOverflow {
 impl IdOverflow {
     #[inline]
     fn get_entries(&self) -> Option<&RwLock<Entries>> {
-        (self.has_entries.load(Ordering::Acquire)).then_some(&self.entries)
+        self.has_entries
+            .load(Ordering::Acquire)
+            .then_some(&self.entries)
     }
 
     pub fn insert(&self, tag: Tag, id: &str, slot: u32) {
@@ -56,7 +58,8 @@ impl IdOverflow {
             entries.slots.insert(key, slot);
         } else {
             entries.slots.remove(&key);
-            (self.has_entries).store(!entries.slots.is_empty(), Ordering::Release);
+            self.has_entries
+                .store(!entries.slots.is_empty(), Ordering::Release);
         }
         true
     }
@@ -64,7 +67,10 @@ impl IdOverflow {
     #[inline]
     pub fn find_slot(&self, tag: Tag, id: &str) -> Option<u32> {
         let entries = self.get_entries()?.read();
-        (entries.slots.get(&(tag.get_key_prefix(), id.into()))).copied()
+        entries
+            .slots
+            .get(&(tag.get_key_prefix(), id.into()))
+            .copied()
     }
 
     /// Returns the tags and slots of the entries whose keys start with one of `key_prefixes`.
@@ -73,11 +79,11 @@ impl IdOverflow {
         let Some(entries) = self.get_entries().map(RwLock::read) else {
             return Vec::new();
         };
-        (entries
+        entries
             .slots
-            .range((*key_prefixes.start(), Arc::default())..))
-        .take_while(|((prefix, _), _)| key_prefixes.contains(prefix))
-        .map(|((prefix, _), &slot)| (Tag::from_key_prefix(*prefix), slot))
-        .collect()
+            .range((*key_prefixes.start(), Arc::default())..)
+            .take_while(|((prefix, _), _)| key_prefixes.contains(prefix))
+            .map(|((prefix, _), &slot)| (Tag::from_key_prefix(*prefix), slot))
+            .collect()
     }
 }

@@ -3,23 +3,30 @@
 //! The id index names the newest version of each id, deleted or not. The versions of an id form a
 //! doubly linked list, which a reader follows from the newest one back to its own timestamp.
 
+mod changed_slots;
 mod id_index;
 mod id_overflow;
 mod row_counts;
 mod slots;
+mod stored_attributes;
 mod stored_vector;
 mod writer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 
+pub(crate) use changed_slots::SlotWords;
 use id_index::IdIndex;
-pub(crate) use id_index::{IdIndexWriter, Tag};
+pub(crate) use id_index::{IdIndexLoader, Tag};
 use parking_lot::Mutex;
 use row_counts::RowCounts;
-pub use slots::has_external_vectors;
-pub(crate) use slots::{MappedFile, MappedVector, SlotLoader, Slots, StagedSlot};
+pub(crate) use slots::{
+    FieldContent, FileCopy, FileLocation, MappedFile, REDIRECTION_ROW_COUNT, Redirection,
+    RowContent, SlotLoader, Slots, StagedSlot,
+};
+pub use slots::{SPECULATIVE_BATCH_LENGTH, has_external_vectors};
 use smallvec::SmallVec;
+pub use stored_attributes::StoredAttributes;
 pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
 pub(crate) use writer::{
@@ -35,11 +42,11 @@ pub struct Row<'a> {
     pub id: &'a str,
     /// The vector.
     pub vector: StoredVector<'a>,
-    /// A compact JSON object.
-    pub attributes: &'a str,
+    /// The attributes.
+    pub attributes: StoredAttributes<'a>,
     /// The timestamp of the write that created this version.
     pub commit_timestamp: Timestamp,
-    /// A hash of id, vector and attributes, computed when the version was written or loaded.
+    /// A hash of id, vector and attributes, computed when the version was written.
     pub(crate) content_checksum: u32,
 }
 
@@ -70,6 +77,10 @@ pub(crate) struct Table {
     recent_row_counts: Mutex<RowCounts>,
     /// Rises after versions were unlinked and before their slots are reused.
     reclamation_count: AtomicU64,
+    /// Rises to the commit timestamp of a version before the id index names that.
+    newest_commit_timestamp: AtomicU64,
+    /// The coming reads that are expected to need the disk.
+    pub cold_read_count: AtomicU32,
 }
 
 impl Table {
@@ -98,15 +109,38 @@ impl Table {
 
     /// Does the same for finding the rows. Returns the slots that may hold them.
     pub fn prefetch_ids(&self, keys: &[RowKey]) -> SmallVec<[u32; PREFETCH_GROUP_SIZE]> {
-        keys.iter().for_each(|&key| self.prefetch_key(key));
-        let slots: SmallVec<[u32; PREFETCH_GROUP_SIZE]> = keys
+        let slots = self.id_index.find_first_slots(keys);
+        slots
             .iter()
-            .filter_map(|&key| self.id_index.find_map(Tag::from_key(key), Some))
-            .inspect(|&slot| self.slots.prefetch_version(slot))
-            .collect();
+            .for_each(|&slot| self.slots.prefetch_version(slot));
         slots
             .iter()
             .for_each(|&slot| self.slots.prefetch_text(slot));
+        slots
+    }
+
+    /// Returns the slots that are visible to `pin` and share a tag with one of `keys`, and possibly
+    /// invisible ones. It reads no id.
+    pub fn list_candidates(
+        &self,
+        keys: &[RowKey],
+        pin: &Pin,
+    ) -> SmallVec<[u32; PREFETCH_GROUP_SIZE]> {
+        let mut slots = self.id_index.list_slots(keys);
+        // If no version is newer than `pin`, only the newest one of an id can be visible.
+        if self.newest_commit_timestamp.load(Ordering::Acquire) <= pin.get_timestamp().0 {
+            return slots;
+        }
+        slots
+            .iter()
+            .for_each(|&slot| self.slots.prefetch_version(slot));
+        slots.clear();
+        for &key in keys {
+            self.find_visible_slot(Tag::from_key(key), None, pin, |slot| {
+                slots.push(slot);
+                false
+            });
+        }
         slots
     }
 
@@ -119,19 +153,30 @@ impl Table {
         pin: &Pin,
         mut is_match: impl FnMut(u32, &str) -> bool,
     ) -> Option<u32> {
+        self.find_visible_slot(tag, id, pin, |slot| {
+            let row = self.slots.get_row(slot, pin);
+            row.is_some_and(|row| is_match(slot, row.id))
+        })
+    }
+
+    fn find_visible_slot(
+        &self,
+        tag: Tag,
+        id: Option<&str>,
+        pin: &Pin,
+        mut is_match: impl FnMut(u32) -> bool,
+    ) -> Option<u32> {
         loop {
             let reclamation_count = self.reclamation_count.load(Ordering::Acquire);
             let mut is_stable = true;
             let mut test_slot = |newest_slot| {
                 let slot = self.find_version_at(newest_slot, pin.get_timestamp());
                 is_stable &= self.reclamation_count.load(Ordering::Acquire) == reclamation_count;
-                slot.filter(|&slot| {
-                    self.slots
-                        .get_row(slot, pin)
-                        .is_some_and(|row| is_match(slot, row.id))
-                })
+                slot.filter(|&slot| is_match(slot))
             };
-            let result = (self.id_index.find_map(tag, &mut test_slot))
+            let result = self
+                .id_index
+                .find_map(tag, &mut test_slot)
                 .or_else(|| self.id_index.find_map_overflow(tag, id, test_slot));
             // A version that the pin does not cover can be reused while the list is followed, which
             // leads into another list. That can hide a row, but never yields a wrong one.

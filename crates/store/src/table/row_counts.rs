@@ -30,7 +30,11 @@ impl RowCounts {
 
     /// Returns the row count at the applied `timestamp`, unless it is too old or within a batch.
     pub fn find(&self, timestamp: Timestamp) -> Option<usize> {
-        let batch = (self.0.iter().rev()).find(|batch| batch.first_timestamp <= timestamp)?;
+        let batch = self
+            .0
+            .iter()
+            .rev()
+            .find(|batch| batch.first_timestamp <= timestamp)?;
         (batch.last_timestamp <= timestamp).then_some(batch.row_count)
     }
 }

@@ -1,44 +1,78 @@
-//! Access to the vector of a row version, verified if it is read from a file.
+//! Access to the vector of a row version.
+
+use std::borrow::Cow;
+
+use tidegate_core::VectorType;
+use tidegate_kernels::ExactQuery;
+
+use crate::disk::StoredBytes;
 
 /// The vector of a [`Row`](super::Row). Holding one reads none of its components.
+/// [`disk`](crate::disk) describes a read of one that is uncached or damaged.
 #[derive(Clone, Copy, Debug)]
 pub struct StoredVector<'a> {
-    components: &'a [f32],
-    /// The checksum that `components` had when they were written, if they lie in a file mapping.
-    checksum: Option<u32>,
+    bytes: StoredBytes<'a>,
+    vector_type: VectorType,
 }
 
 impl<'a> StoredVector<'a> {
-    pub(super) fn new(components: &'a [f32], checksum: Option<u32>) -> Self {
-        Self {
-            components,
-            checksum,
-        }
+    /// `bytes` must be aligned for `vector_type`.
+    #[inline]
+    pub(super) fn new(bytes: StoredBytes<'a>, vector_type: VectorType) -> Self {
+        Self { bytes, vector_type }
     }
 
-    /// Returns the size of the components.
+    /// Returns the type of the stored components.
+    #[inline]
+    pub fn get_type(self) -> VectorType {
+        self.vector_type
+    }
+
+    /// Returns the size of the stored components.
     #[inline]
     pub fn get_size_bytes(self) -> usize {
-        size_of_val(self.components)
+        self.bytes.get_size_bytes()
     }
 
-    /// Returns the components as they were written.
-    ///
-    /// # Panics
-    ///
-    /// Panics if they come from a checkpoint file that was damaged after it was loaded. That stops
-    /// the node, whose next start detects the damage and replaces the rows from a peer.
+    /// Returns the size of what [`read`](Self::read) returns.
     #[inline]
-    pub fn read(self) -> &'a [f32] {
-        if let Some(expected) = self.checksum {
-            let actual = compute_checksum(bytemuck::cast_slice(self.components));
-            assert!(
-                actual == expected,
-                "a row checkpoint file is damaged: a vector has checksum {actual:08x}, \
-                 expected {expected:08x}"
-            );
+    pub fn get_float32_size_bytes(self) -> usize {
+        self.get_size_bytes() / self.vector_type.get_component_bytes() * size_of::<f32>()
+    }
+
+    /// Returns the stored components.
+    #[inline]
+    pub fn read_bytes(self) -> Cow<'a, [u8]> {
+        self.bytes.read()
+    }
+
+    /// Returns the components as float32 values.
+    #[inline]
+    pub fn read(self) -> Cow<'a, [f32]> {
+        match self.bytes.get_heap_bytes() {
+            Some(bytes) => self.vector_type.decode_vector(bytes),
+            None => self
+                .bytes
+                .visit(|bytes| self.vector_type.decode_vector(bytes).into_owned().into()),
         }
-        self.components
+    }
+
+    pub(crate) fn get_stored_bytes(self) -> StoredBytes<'a> {
+        self.bytes
+    }
+
+    /// See [`StoredBytes::start_caching`].
+    pub(crate) fn start_caching(self) {
+        self.bytes.start_caching();
+    }
+
+    /// Returns the exact distance from `query`.
+    #[inline]
+    pub fn compute_distance(self, query: &ExactQuery) -> f64 {
+        self.bytes.visit(|bytes| match self.vector_type {
+            VectorType::Float32 => query.compute_precise_distance(bytemuck::cast_slice(bytes)),
+            VectorType::Float16 => query.compute_float16_distance(bytemuck::cast_slice(bytes)),
+        })
     }
 }
 
@@ -46,8 +80,4 @@ impl PartialEq for StoredVector<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.read() == other.read()
     }
-}
-
-pub(super) fn compute_checksum(vector: &[u8]) -> u32 {
-    crc32fast::hash(vector)
 }

@@ -7,25 +7,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use smallvec::SmallVec;
-use tidegate_core::Timestamp;
 use tidegate_core::command::Upsert;
+use tidegate_core::{Timestamp, append_as_float16};
 
 pub(crate) use self::scan::FilterScan;
-use super::id_index::IdIndexWriter;
+use super::changed_slots::{ChangedSlots, SlotWords};
+use super::id_index::{IdIndexLoader, IdIndexWriter};
 use super::row_counts::BatchCount;
 use super::slots::SlotWriter;
-use super::{MappedVector, Row, SlotLoader, StagedSlot, Table, Tag};
-use crate::pins::{Holder, PinId, PinRegistry, Protection};
-use crate::{Collection, TableChanges};
+use super::{Row, SlotLoader, StagedSlot, Table, Tag};
+use crate::pins::{Holder, PinId, Protection};
+use crate::{Collection, Slot, TableChanges};
 
 /// Rows whose cache misses overlap. A core tracks a few dozen outstanding misses.
 pub(crate) const PREFETCH_GROUP_SIZE: usize = 32;
-
-/// Slots that a full table adds at once.
-const GROWTH_SLOT_COUNT: u32 = 16;
-
-/// A table with fewer vacant slots keeps their memory.
-const MIN_DISCARDED_SLOT_COUNT: usize = 16_384;
 
 /// The memory of a row version besides its id, vector and attributes.
 const VERSION_OVERHEAD_BYTES: usize = 40;
@@ -68,37 +63,33 @@ pub(crate) struct TableWriter {
     row_count: usize,
     /// Of the live rows.
     checksum_sum: u64,
-    /// A stack, so that the slots that were cleared last, and are still cached, are reused first.
-    vacant_slots: Vec<u32>,
     /// In order of expiry.
     expired_versions: VecDeque<ExpiredVersion>,
     /// Versions that wait for one pin to be dropped.
     held_versions: Vec<(PinId, VecDeque<ExpiredVersion>)>,
     /// Staged rows that will not be committed.
     discarded_slots: Vec<StagedSlot>,
-    inserted_slots: Vec<u32>,
+    inserted_slots: Vec<Slot>,
     inserted_bytes: usize,
-    expired_slots: Vec<u32>,
+    external_bytes: usize,
+    expired_slots: Vec<Slot>,
+    unsaved_slots: ChangedSlots,
 }
 
 impl TableWriter {
     pub fn new(collection: Collection) -> Self {
-        let loader = SlotLoader::new(collection.settings.dimension, 0);
-        Self::from_loader(collection, loader, IdIndexWriter::with_capacity(0))
+        let loader = SlotLoader::new(collection.settings, 0);
+        Self::from_loader(collection, loader, IdIndexLoader::with_capacity(0))
     }
 
     /// `id_index` names every slot of `loader`, each of which holds a live row.
     pub fn from_loader(
         collection: Collection,
         loader: SlotLoader,
-        id_index: IdIndexWriter,
+        id_index: IdIndexLoader,
     ) -> Self {
-        let slots = loader.finish();
+        let ((slots, checksum_sum), id_index) = (loader.finish(), id_index.finish());
         let row_count = slots.get_shared().get_slot_count() as usize;
-        let rows = (0..row_count as u32).filter_map(|slot| slots.get_row(slot));
-        let checksum_sum = rows
-            .map(|row| row.compute_checksum())
-            .fold(0, u64::wrapping_add);
         Self {
             collection: Arc::new(collection),
             shared: Arc::new(Table {
@@ -108,12 +99,13 @@ impl TableWriter {
                 checksum_sum: checksum_sum.into(),
                 recent_row_counts: Default::default(),
                 reclamation_count: 0.into(),
+                newest_commit_timestamp: 0.into(),
+                cold_read_count: 0.into(),
             }),
             slots,
             id_index,
             row_count,
             checksum_sum,
-            vacant_slots: Vec::new(),
             expired_versions: VecDeque::new(),
             held_versions: Vec::new(),
             discarded_slots: Vec::new(),
@@ -123,7 +115,9 @@ impl TableWriter {
             } else {
                 0
             },
+            external_bytes: 0,
             expired_slots: Vec::new(),
+            unsaved_slots: ChangedSlots::default(),
         }
     }
 
@@ -170,8 +164,18 @@ impl TableWriter {
     /// Copies `row` into a slot that no reader sees. The slot must be committed or discarded.
     #[inline]
     pub fn stage_row(&mut self, row: Upsert<'_>) -> StagedSlot {
-        let slot = self.allocate_slot();
-        self.slots.stage(slot, row)
+        let vector_type = self.collection.settings.vector_type;
+        if row.vector_type == vector_type {
+            return self.slots.stage(row);
+        }
+        // The accepting node did not know this float16 collection yet.
+        let vector = &mut Vec::new();
+        append_as_float16(row.vector, vector);
+        self.slots.stage(Upsert {
+            vector,
+            vector_type,
+            ..row
+        })
     }
 
     /// Lets [`reclaim`](Self::reclaim) clear `slots`.
@@ -185,6 +189,11 @@ impl TableWriter {
         let tag = Tag::from_id(id);
         let older_slot = self.find_newest_slot(tag, id);
         self.inserted_bytes += staged.size_bytes + VERSION_OVERHEAD_BYTES;
+        self.external_bytes += staged.external_bytes as usize;
+        let newest_timestamp = &self.shared.newest_commit_timestamp;
+        if newest_timestamp.load(Ordering::Relaxed) < timestamp.0 {
+            newest_timestamp.store(timestamp.0, Ordering::Release);
+        }
         let slot = self.slots.commit(staged, timestamp);
         let links = self.slots.get_shared().get_links(slot);
         links.older.set(older_slot);
@@ -200,7 +209,7 @@ impl TableWriter {
         } else {
             self.id_index.insert(tag, id, slot);
         }
-        self.inserted_slots.push(slot);
+        self.inserted_slots.push(Slot(slot));
         self.row_count += 1;
         self.checksum_sum = self
             .checksum_sum
@@ -228,33 +237,20 @@ impl TableWriter {
     fn expire_version(&mut self, version: ExpiredVersion, checksum: u64, timestamp: Timestamp) {
         self.slots.expire(version.slot, timestamp);
         self.expired_versions.push_back(version);
-        self.expired_slots.push(version.slot);
+        self.expired_slots.push(Slot(version.slot));
         self.row_count -= 1;
         self.checksum_sum = self.checksum_sum.wrapping_sub(checksum);
-    }
-
-    #[inline]
-    fn allocate_slot(&mut self) -> u32 {
-        /// The slot that is used this many upserts later is prefetched.
-        const PREFETCH_DISTANCE: usize = 4;
-        let slot = self.vacant_slots.pop().unwrap_or_else(|| {
-            let first_slot = self.slots.get_shared().get_slot_count();
-            self.slots.grow(GROWTH_SLOT_COUNT);
-            self.vacant_slots
-                .extend((first_slot + 1..first_slot + GROWTH_SLOT_COUNT).rev());
-            first_slot
-        });
-        if let Some(&later_slot) = self.vacant_slots.iter().nth_back(PREFETCH_DISTANCE - 1) {
-            self.slots.get_shared().prefetch_version(later_slot);
-            self.slots.get_shared().prefetch_vector_start(later_slot);
-        }
-        slot
     }
 
     /// Returns the size of the versions that were committed since the last call. The first call
     /// for a table that started empty adds [`COLLECTION_OVERHEAD_BYTES`].
     pub fn take_inserted_bytes(&mut self) -> usize {
         std::mem::take(&mut self.inserted_bytes)
+    }
+
+    /// Returns the size of the external vectors and attributes that were committed since the last call.
+    pub fn take_external_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.external_bytes)
     }
 
     /// Returns the changes since the last call, if any, and publishes the row count.
@@ -265,21 +261,31 @@ impl TableWriter {
         self.shared
             .row_count
             .store(self.row_count, Ordering::Relaxed);
-        (self.shared.checksum_sum).store(self.checksum_sum, Ordering::Relaxed);
-        let get_lifetime = |slot: &u32| self.slots.get_shared().get_lifetime(*slot);
+        self.shared
+            .checksum_sum
+            .store(self.checksum_sum, Ordering::Relaxed);
+        let get_lifetime = |slot: &Slot| self.slots.get_shared().get_lifetime(slot.0);
         let commits = [self.inserted_slots.first(), self.inserted_slots.last()];
         let expiries = [self.expired_slots.first(), self.expired_slots.last()];
-        let timestamps = (commits.into_iter().flatten())
+        let timestamps = commits
+            .into_iter()
+            .flatten()
             .map(|slot| get_lifetime(slot).commit_timestamp)
             .chain(
-                (expiries.into_iter().flatten()).map(|slot| get_lifetime(slot).expiry_timestamp),
+                expiries
+                    .into_iter()
+                    .flatten()
+                    .map(|slot| get_lifetime(slot).expiry_timestamp),
             );
         self.shared.recent_row_counts.lock().push(BatchCount {
             first_timestamp: timestamps.clone().min()?,
             last_timestamp: timestamps.max()?,
             row_count: self.row_count,
         });
-        let take = |slots: &mut Vec<u32>| {
+        for &slot in self.inserted_slots.iter().chain(&self.expired_slots) {
+            self.unsaved_slots.insert(slot);
+        }
+        let take = |slots: &mut Vec<Slot>| {
             std::mem::replace(slots, Vec::with_capacity(slots.len().min(1024)))
         };
         Some(TableChanges {
@@ -289,26 +295,22 @@ impl TableWriter {
         })
     }
 
-    /// Serves vectors from their copies in a checkpoint taken at `timestamp`.
-    pub fn move_vectors<'a>(
-        &mut self,
-        moves: impl Iterator<Item = (u32, MappedVector<'a>)>,
-        timestamp: Timestamp,
-        registry: &PinRegistry,
-    ) {
-        self.slots.move_vectors(moves, timestamp, registry);
+    /// Returns the slots that [`take_changes`](Self::take_changes) has reported since the last call.
+    pub fn take_unsaved_slots(&mut self) -> Option<SlotWords> {
+        self.unsaved_slots.take()
     }
 
     /// Clears the expired versions that `protection` does not cover, examining at most `budget` of
     /// them. If memory remains, returns the timestamp that must be released before the next call.
     pub fn reclaim(&mut self, protection: &Protection, budget: &mut usize) -> Option<Timestamp> {
-        let vacant_slot_count = self.vacant_slots.len();
+        // With its own budget, so that neither kind of memory waits for the other.
+        let has_garbage = self.slots.collect_garbage(protection, &mut { *budget });
+        let initial_budget = *budget;
         while *budget > 0
             && let Some(StagedSlot { slot, .. }) = self.discarded_slots.pop()
         {
             let result = self.slots.clear(slot, protection);
             assert!(result.is_ok(), "staged slot {slot} is pinned");
-            self.vacant_slots.push(slot);
             *budget -= 1;
         }
         let mut expired_versions = std::mem::take(&mut self.expired_versions);
@@ -327,17 +329,18 @@ impl TableWriter {
                 break;
             }
         }
-        if self.vacant_slots.len() > vacant_slot_count {
+        if *budget < initial_budget {
             let count = &self.shared.reclamation_count;
             count.store(count.load(Ordering::Relaxed) + 1, Ordering::Release);
-            // Overwrites reuse a smaller number of slots at once.
-            if self.vacant_slots.len() > MIN_DISCARDED_SLOT_COUNT.max(self.row_count / 4) {
-                let slots = self.vacant_slots[vacant_slot_count..].to_vec();
-                self.slots.discard_vacant_vectors(slots);
-            }
         }
-        let has_garbage = self.slots.collect_garbage(protection);
-        if has_garbage || !self.discarded_slots.is_empty() || !self.held_versions.is_empty() {
+        let is_compacting = self
+            .slots
+            .compact_vectors(self.row_count, protection, initial_budget);
+        if has_garbage
+            || is_compacting
+            || !self.discarded_slots.is_empty()
+            || !self.held_versions.is_empty()
+        {
             return Some(Timestamp::ZERO);
         }
         let oldest_slot = self.expired_versions.front()?.slot;
@@ -401,7 +404,6 @@ impl TableWriter {
                 .id_index
                 .replace(version.tag, Some(version.slot), older_slot),
         }
-        self.vacant_slots.push(version.slot);
     }
 
     fn hold(&mut self, version: ExpiredVersion, pin: PinId) {

@@ -10,6 +10,7 @@ use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION};
 use tidegate_filter::Filter;
 
 use super::prefetch_group;
+use super::scope::iterate_changed_ids;
 use crate::filter_matcher::estimate_match_cost;
 use crate::table::TableWriter;
 use crate::{Row, Snapshot};
@@ -23,7 +24,7 @@ pub(super) fn estimate_parse_cost(changes: &RowChanges<'_>) -> Duration {
 
 /// Returns the bytes that an update of `row` copies.
 pub(super) fn measure_row(row: Row<'_>) -> usize {
-    row.vector.get_size_bytes() + row.attributes.len()
+    row.vector.get_size_bytes() + row.attributes.get_size_bytes()
 }
 
 /// Returns the size of the live rows that `changes` updates.
@@ -40,7 +41,8 @@ impl Snapshot {
     /// Returns the size of the stored rows with `ids`.
     pub fn measure_rows(&self, collection: &str, ids: &[&str]) -> usize {
         let tables = self.find_table(collection).into_iter();
-        (tables.flat_map(|table| table.find_rows(ids)))
+        tables
+            .flat_map(|table| table.find_rows(ids))
             .map(measure_row)
             .sum()
     }
@@ -62,7 +64,7 @@ impl Snapshot {
         });
         let get_attribute_bytes = |id| {
             let row = table.and_then(|table| table.get_row(table.find_by_id(id)?));
-            row.map_or(MAX_ATTRIBUTES_BYTES, |row| row.attributes.len())
+            row.map_or(MAX_ATTRIBUTES_BYTES, |row| row.attributes.get_size_bytes())
         };
         let mut total = Duration::ZERO;
         let mut add_cost = |cost| {
@@ -79,6 +81,16 @@ impl Snapshot {
             let filter = Filter::parse(json).ok()?;
             for id in &changes.conditional_deletes {
                 add_cost(2 * ROW_COST + estimate_match_cost(&filter, get_attribute_bytes(id)))?;
+            }
+        }
+        if let Some(json) = changes.scope {
+            let scope = Filter::parse(json).ok()?;
+            let ids = iterate_changed_ids(base, &changes.conditional_deletes);
+            for id in ids.chain(base.conditions.iter().map(|condition| condition.id)) {
+                // Here an absent row is free, or else every batch of inserts would be staged.
+                let row = table.and_then(|table| table.get_row(table.find_by_id(id)?));
+                let attribute_bytes = row.map_or(0, |row| row.attributes.get_size_bytes());
+                add_cost(ROW_COST + estimate_match_cost(&scope, attribute_bytes))?;
             }
         }
         Some(total)

@@ -5,22 +5,23 @@
 //! however far each has come.
 
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use tidegate_core::command::cost::{MAX_COMMAND_COST, ROW_COST, estimate_update_cost};
-use tidegate_core::command::{AttributeUpdate, Progress, Upsert};
-use tidegate_core::priority::ThreadPriority;
-use tidegate_core::{Result, Timestamp};
+use tidegate_core::command::{AttributeUpdate, StagingProgress, Upsert};
+use tidegate_core::{ClusterVersion, Result, Timestamp};
+use tidegate_scheduler::WorkClass;
 
 use super::cost::{estimate_parse_cost, measure_row};
+use super::scope::iterate_changed_ids;
 use super::update::{compute_attributes, stage_update};
 use super::{WriteFilters, validate_upsert};
-use crate::Row;
 use crate::cluster_version::decode_part;
-use crate::filter_matcher::estimate_match_cost;
+use crate::filter_matcher::{FilterMatcher, estimate_match_cost};
 use crate::pins::PinRegistry;
 use crate::table::{FilterScan, StagedSlot, TableWriter};
+use crate::{Row, Slot};
 
 /// A value that was computed from the row version with `commit_timestamp`.
 pub(super) struct Derived<T> {
@@ -38,6 +39,20 @@ pub(super) fn find_current<'a, T>(
     (derived.commit_timestamp == row?.commit_timestamp).then_some(&derived.value)
 }
 
+/// Returns whether the row `id` passes `matcher`, if it exists.
+fn test_row(
+    table: &TableWriter,
+    id: &str,
+    matcher: &FilterMatcher,
+    budget: &mut Duration,
+) -> Option<Derived<bool>> {
+    *budget = budget.saturating_sub(ROW_COST);
+    table.find_live_row(id).map(|row| Derived {
+        commit_timestamp: row.commit_timestamp,
+        value: matcher.matches(row.attributes, budget),
+    })
+}
+
 /// Each list has the results for a prefix of the write's list, with `None` where a check failed.
 #[derive(Default)]
 pub(crate) struct Preparation {
@@ -47,6 +62,8 @@ pub(crate) struct Preparation {
     /// Whether each row passes `delete_if`.
     pub(super) deletes: Vec<Option<Derived<bool>>>,
     pub(super) updates: Vec<Option<Derived<StagedSlot>>>,
+    /// Whether each row that the write changes is in its scope.
+    pub(super) scope_results: Vec<Option<Derived<bool>>>,
     /// The size of the row versions from which `updates` were computed.
     pub updated_row_bytes: usize,
     /// Parses filters that are too long for one step.
@@ -54,6 +71,8 @@ pub(crate) struct Preparation {
     /// The position of the next row to prepare.
     part_index: usize,
     row_index: usize,
+    /// The length of `scope_results` before that part.
+    scope_offset: usize,
 }
 
 impl Preparation {
@@ -62,7 +81,7 @@ impl Preparation {
     }
 
     /// Must receive the slots that each batch inserts into the table.
-    pub fn record_insertions(&mut self, slots: &[u32]) {
+    pub fn record_insertions(&mut self, slots: &[Slot]) {
         if let Some(scan) = &mut self.scan {
             scan.add_slots(slots);
         }
@@ -73,19 +92,30 @@ impl Preparation {
         &mut self,
         table: &mut TableWriter,
         parts: &[Arc<[u8]>],
+        version: ClusterVersion,
         mut budget: Duration,
         may_update: bool,
         registry: &PinRegistry,
-    ) -> Result<Progress> {
-        let Some(filters) = self.poll_filters(&parts[0])? else {
-            return Ok(Progress::Blocked);
+    ) -> Result<StagingProgress> {
+        let Some(filters) = self.poll_filters(&parts[0], version)? else {
+            return Ok(StagingProgress::Blocked);
         };
         while let Some(part) = parts.get(self.part_index) {
             let part = decode_part(part);
             let (upserts, deletes) = (&part.base.write.upserts, &part.conditional_deletes);
+            if let Some(scope) = &filters.scope {
+                let tested_count = self.scope_results.len() - self.scope_offset;
+                for id in iterate_changed_ids(&part.base, deletes).skip(tested_count) {
+                    if budget.is_zero() {
+                        return Ok(StagingProgress::Incomplete);
+                    }
+                    self.scope_results
+                        .push(test_row(table, id, scope, &mut budget));
+                }
+            }
             loop {
                 if budget.is_zero() {
-                    return Ok(Progress::Incomplete);
+                    return Ok(StagingProgress::Incomplete);
                 }
                 let index = self.row_index;
                 if let Some(&upsert) = upserts.get(index) {
@@ -96,7 +126,7 @@ impl Preparation {
                     part.base.updates.get(index - upserts.len() - deletes.len())
                 {
                     if !may_update {
-                        return Ok(Progress::Blocked);
+                        return Ok(StagingProgress::Blocked);
                     }
                     self.prepare_update(table, update, &filters, &mut budget);
                 } else {
@@ -105,36 +135,37 @@ impl Preparation {
                 self.row_index += 1;
             }
             (self.part_index, self.row_index) = (self.part_index + 1, 0);
+            self.scope_offset = self.scope_results.len();
         }
         if let Some(matcher) = &filters.delete_filter {
             let start_scan = || FilterScan::start(table, matcher, registry);
-            (self.scan.get_or_insert_with(start_scan)).test_slots(table, matcher, &mut budget);
+            self.scan
+                .get_or_insert_with(start_scan)
+                .test_slots(table, matcher, &mut budget);
         }
         Ok(if budget.is_zero() {
-            Progress::Incomplete
+            StagingProgress::Incomplete
         } else {
-            Progress::Complete
+            StagingProgress::Complete
         })
     }
 
     /// Returns the filters in `first_part`, or `None` while another thread parses them.
-    fn poll_filters(&mut self, first_part: &Arc<[u8]>) -> Result<Option<Arc<WriteFilters>>> {
+    fn poll_filters(
+        &mut self,
+        first_part: &Arc<[u8]>,
+        version: ClusterVersion,
+    ) -> Result<Option<Arc<WriteFilters>>> {
         if let Some(parser) = self.parser.take_if(|parser| parser.is_finished()) {
             self.filters = Some(Arc::new(parser.join().expect("parsing does not panic")?));
         } else if self.filters.is_none() && self.parser.is_none() {
             let part = Arc::clone(first_part);
-            let parse = move || WriteFilters::parse(&decode_part(&part));
+            let parse = move || WriteFilters::parse(&decode_part(&part), version);
             if estimate_parse_cost(&decode_part(first_part)) <= MAX_COMMAND_COST / 16 {
                 self.filters = Some(Arc::new(parse()?));
             } else {
                 // If no thread can start, the next step tries again.
-                self.parser = thread::Builder::new()
-                    .name("filter-parse".into())
-                    .spawn(move || {
-                        ThreadPriority::Deferrable.apply_to_current_thread();
-                        parse()
-                    })
-                    .ok();
+                self.parser = WorkClass::Ingest.spawn_thread("filter-parse", parse).ok();
             }
         }
         Ok(self.filters.clone())
@@ -160,12 +191,7 @@ impl Preparation {
         budget: &mut Duration,
     ) {
         if let Some(matcher) = &filters.delete_if {
-            *budget = budget.saturating_sub(ROW_COST);
-            self.deletes
-                .push(table.find_live_row(id).map(|row| Derived {
-                    commit_timestamp: row.commit_timestamp,
-                    value: matcher.matches(row.attributes, budget),
-                }));
+            self.deletes.push(test_row(table, id, matcher, budget));
         }
     }
 
@@ -178,7 +204,7 @@ impl Preparation {
     ) {
         let row = table.find_live_row(update.id);
         self.updated_row_bytes += row.map_or(0, measure_row);
-        let row_bytes = row.map_or(0, |row| row.attributes.len());
+        let row_bytes = row.map_or(0, |row| row.attributes.get_size_bytes());
         let filter = filters.get_update_filter();
         let dimension = table.collection.settings.dimension;
         let cost = estimate_update_cost(dimension, row_bytes + update.attributes.len())
@@ -198,6 +224,9 @@ impl Preparation {
     /// Returns the staged slots that no commit has used.
     pub fn into_slots(self) -> impl Iterator<Item = StagedSlot> {
         let updates = self.updates.into_iter().flatten();
-        (self.upserts.into_iter().flatten()).chain(updates.map(|derived| derived.value))
+        self.upserts
+            .into_iter()
+            .flatten()
+            .chain(updates.map(|derived| derived.value))
     }
 }

@@ -31,17 +31,17 @@ pub(super) fn compute_attributes(
     let row = row.ok_or_else(|| create_error("does not exist"))?;
     if filters
         .get_update_filter()
-        .is_some_and(|filter| filter.matches(row.attributes))
+        .is_some_and(|filter| row.attributes.matches(filter))
     {
         return Err(create_error("delete_filter deletes"));
     }
-    let attributes = merge_attributes(row.attributes, update.attributes, filters.version)
+    let attributes = merge_attributes(&row.attributes.read(), update.attributes, filters.version)
         .ok_or_else(|| {
-            let text = quote(update.attributes);
-            Error::invalid_argument(format!(
-                "updates[{index}].attributes must be a JSON object, got {text}"
-            ))
-        })?;
+        let text = quote(update.attributes);
+        Error::invalid_argument(format!(
+            "updates[{index}].attributes must be a JSON object, got {text}"
+        ))
+    })?;
     validate_range(
         format_args!("updates[{index}].attributes size in bytes after the update"),
         attributes.len(),
@@ -54,8 +54,13 @@ pub(super) fn compute_attributes(
 /// Stages a version of the live row `id` that has its vector and `attributes`.
 pub(super) fn stage_update(table: &mut TableWriter, id: &str, attributes: &str) -> StagedSlot {
     let row = table.find_live_row(id).expect("the update was checked");
-    let vector = row.vector.read().to_vec();
-    table.stage_row(Upsert::new(id, &vector, attributes))
+    let (vector, vector_type) = (&row.vector.read_bytes().into_owned(), row.vector.get_type());
+    table.stage_row(Upsert {
+        id,
+        vector,
+        vector_type,
+        attributes,
+    })
 }
 
 /// Values keep their text, so numbers are not rounded.

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
 use rand::prelude::*;
-use tidegate_core::command::Operation;
-use tidegate_core::{ErrorCode, IndexKind, Timestamp};
+use tidegate_core::command::{ConditionalWrite, Operation};
+use tidegate_core::{ClusterVersion, ErrorCode, IndexKind, Timestamp};
 use tidegate_store::file::simulate_full_disk;
 use tidegate_store::{Checkpoint, Store, StoreOptions, StoreWriter};
 
+use crate::records::{LAYOUTS, create_notes, list_paths};
 use crate::support::*;
 
 fn list_names(directory: &Path) -> BTreeSet<String> {
@@ -91,7 +93,7 @@ fn damaged_or_missing_file_is_reported_and_no_file_is_removed() {
     let mut random = StdRng::seed_from_u64(1);
     for dimension in DIMENSIONS {
         let directory = tempfile::tempdir().unwrap();
-        drop(create_saved_store(directory.path(), 500, dimension));
+        let expected = compute_digest(&create_saved_store(directory.path(), 500, dimension).0);
         for name in list_names(directory.path()) {
             let path = directory.path().join(&name);
             let original = fs::read(&path).unwrap();
@@ -103,6 +105,15 @@ fn damaged_or_missing_file_is_reported_and_no_file_is_removed() {
                     1..4 => fs::write(&path, &original[..index]).unwrap(),
                     _ => fs::write(&path, bytes).unwrap(),
                 }
+                if damage >= 4 && name.ends_with(".records") {
+                    // Only a read detects this, unless the bit is in the padding of a record.
+                    let (_, writer) = open_store(directory.path());
+                    if let Ok(actual) = catch_unwind(AssertUnwindSafe(|| compute_digest(&writer))) {
+                        assert_eq!(actual, expected);
+                        fs::write(&path, &original).unwrap();
+                        continue;
+                    }
+                }
                 let error = Store::open(directory.path(), StoreOptions::default())
                     .err()
                     .unwrap();
@@ -111,6 +122,7 @@ fn damaged_or_missing_file_is_reported_and_no_file_is_removed() {
                     "{error}"
                 );
                 fs::write(&path, &original).unwrap();
+                assert_eq!(compute_digest(&open_store(directory.path()).1), expected);
             }
         }
         assert_eq!(
@@ -189,12 +201,24 @@ fn disk_use_and_written_bytes_stay_proportional_under_churn() {
             let ids = (0..ROW_COUNT / 6).map(|_| random.random_range(0..ROW_COUNT));
             upsert_rows(&mut writer, ids, round as u32, dimension);
             let old_names = list_names(directory.path());
+            let read_records = || {
+                list_paths(directory.path(), "records")
+                    .first()
+                    .map_or(Vec::new(), |path| fs::read(path).unwrap())
+            };
+            let old_records = read_records();
             let files = writer.write_checkpoint(Vec::new()).unwrap().files.clone();
             written_bytes += files
                 .iter()
-                .filter(|file| !old_names.contains(&file.name))
+                .filter(|file| !old_names.contains(&file.name) && !file.name.ends_with(".records"))
                 .map(|file| file.size)
                 .sum::<u64>();
+            let mut old_pages = old_records.chunks(4096);
+            let changed_count = read_records()
+                .chunks(4096)
+                .filter(|&page| Some(page) != old_pages.next())
+                .count();
+            written_bytes += 4096 * changed_count as u64;
             assert!(files.iter().map(|file| file.size).sum::<u64>() < 2 * live_bytes);
             assert_eq!(list_names(directory.path()).len(), files.len() + 1);
         }
@@ -272,7 +296,8 @@ fn install_replaces_all_state_or_nothing() {
 fn compaction_does_not_copy_a_damaged_vector() {
     use std::os::unix::fs::FileExt;
     let directory = tempfile::tempdir().unwrap();
-    let (mut writer, checkpoint) = create_saved_store(directory.path(), 100, DIMENSIONS[1]);
+    let (store, mut writer) = create_notes(directory.path(), ClusterVersion::V3, 100, LAYOUTS[0]);
+    let checkpoint = store.get_checkpoint().unwrap();
     writer.apply_tick(START);
     let file = fs::File::options()
         .write(true)
@@ -290,10 +315,9 @@ fn compaction_does_not_copy_a_damaged_vector() {
 #[test]
 fn vector_damaged_after_loading_is_never_returned() {
     use std::os::unix::fs::FileExt;
-    use std::panic::{AssertUnwindSafe, catch_unwind};
     let directory = tempfile::tempdir().unwrap();
     let (writer, checkpoint) = create_saved_store(directory.path(), 100, DIMENSIONS[1]);
-    let path = checkpoint.files[0].path.clone();
+    let path = list_paths(directory.path(), "records").remove(0);
     drop((writer, checkpoint));
     let (store, _writer) = open_store(directory.path());
     let snapshot = store.pin_latest();
@@ -301,7 +325,7 @@ fn vector_damaged_after_loading_is_never_returned() {
     let read_vectors = || -> Vec<_> {
         let read_vector = |slot| {
             let by_slot = catch_unwind(AssertUnwindSafe(|| {
-                table.get_vector(slot).unwrap().to_vec()
+                table.read_vector(slot).unwrap().to_vec()
             }));
             let row = table.get_row(slot).unwrap();
             let by_row = catch_unwind(|| row.vector.read().to_vec());
@@ -357,4 +381,36 @@ fn version_1_files_load() {
         ErrorCode::NotFound
     );
     assert_eq!(compute_digest(&writer), compute_digest(&expected));
+}
+
+#[test]
+fn filter_scans_make_a_checkpoint_due_but_need_no_disk_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut writer, _) = create_saved_store(directory.path(), 20_000, 2);
+    let command = encode(Operation::ConditionalWrite(ConditionalWrite {
+        delete_filter: Some(r#"{"value":7}"#),
+        ..ConditionalWrite::default()
+    }));
+    for _ in 0..300 {
+        apply(&mut writer, &command).unwrap();
+    }
+    assert!(writer.is_checkpoint_due());
+    let unsaved_bytes = writer.get_store().get_unsaved_bytes();
+    assert!(unsaved_bytes < 1 << 20, "{unsaved_bytes} unsaved bytes");
+}
+
+#[test]
+fn the_row_files_of_many_small_checkpoints_are_merged() {
+    let (directory, dimension) = (tempfile::tempdir().unwrap(), DIMENSIONS[1]);
+    let (mut writer, _) = create_saved_store(directory.path(), 1, dimension);
+    for first_id in (0..30).map(|round| round * 1100) {
+        upsert_rows(&mut writer, first_id..first_id + 1100, first_id, dimension);
+        writer.write_checkpoint(Vec::new()).unwrap();
+        let names = list_names(directory.path());
+        let file_count = names.iter().filter(|name| name.ends_with(".rows")).count();
+        assert!(file_count <= 6, "{file_count} row files");
+    }
+    let expected = compute_digest(&writer);
+    drop(writer);
+    assert_eq!(compute_digest(&open_store(directory.path()).1), expected);
 }

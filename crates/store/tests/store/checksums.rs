@@ -17,7 +17,9 @@ fn compute_checksum_after(commands: &[Vec<u8>]) -> Checksum {
 }
 
 fn encode_rows(rows: &[(&str, [f32; 2], &str)]) -> Vec<u8> {
-    let upserts = (rows.iter()).map(|(id, vector, attributes)| Upsert::new(id, vector, attributes));
+    let upserts = rows
+        .iter()
+        .map(|(id, vector, attributes)| Upsert::new(id, vector, attributes));
     encode(Operation::Write(Write {
         upserts: upserts.collect(),
         ..Write::default()

@@ -3,7 +3,7 @@
 use tempfile::TempDir;
 use tidegate_core::command::{Condition, MetadataUpdate, Operation};
 use tidegate_core::{ClusterVersion, Command, ErrorCode, Result, Timestamp};
-use tidegate_store::StoreWriter;
+use tidegate_store::{RequestState, StoreWriter};
 
 use crate::support::*;
 
@@ -180,7 +180,11 @@ fn an_outcome_query_for_a_completed_request_has_the_result_of_its_duplicate() {
             let mut completed = replicas.acknowledged.clone();
             completed.retain(|(command, _)| {
                 let request_id = Command::decode_request_id(command).unwrap();
-                replicas.continuous.is_request_completed(request_id)
+                replicas
+                    .continuous
+                    .get_store()
+                    .get_request_state(request_id)
+                    != RequestState::New
             });
             // The first result has been dropped, which cluster version 1 does not record.
             let has_dropped_result = completed[0] == replicas.acknowledged[0];
@@ -214,7 +218,13 @@ fn an_outcome_query_without_a_first_result_is_refused() {
         let query = Command::decode(&command).unwrap().to_outcome_query();
         let error = replicas.apply_command(&query.encode()).unwrap_err();
         assert_eq!(error.code, ErrorCode::FailedPrecondition);
-        assert!(!replicas.continuous.is_request_completed(request_id));
+        let state = replicas
+            .continuous
+            .get_store()
+            .get_request_state(request_id);
+        assert!(
+            matches!(state, RequestState::Decided(first) if first.error_code == Some(error.code))
+        );
         replicas.apply_command(&upsert).unwrap();
     }
 }

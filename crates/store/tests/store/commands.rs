@@ -155,7 +155,7 @@ fn update_keeps_exact_numbers_and_respects_the_size_limit() {
     let table = snapshot.find_table(COLLECTION).unwrap();
     let row = table.get_row(table.find_by_id("a").unwrap()).unwrap();
     assert_eq!(
-        (row.vector.read(), row.attributes),
+        (&*row.vector.read(), &*row.attributes.read()),
         (&[1.0; 2][..], r#"{"big":18446744073709551615,"value":1}"#)
     );
 }
@@ -204,6 +204,7 @@ fn mutated_commands_are_applied_or_refused_without_a_panic() {
             attributes: r#"{"value":null}"#,
         }],
         conditions: vec![Condition {
+            collection: None,
             id: "c",
             commit_timestamp: Timestamp::ZERO,
         }],

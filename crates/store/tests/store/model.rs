@@ -11,9 +11,12 @@ use tidegate_core::{
     CollectionId, CollectionSettings, Command, ErrorCode, IndexKind, Metric, RowKey, Timestamp,
 };
 use tidegate_store::{
-    Collection, DEDUPLICATION_WINDOW, Snapshot, Store, StoreWriter, Subscription,
+    Collection, DEDUPLICATION_WINDOW, Slot, Snapshot, Store, StoreWriter, Subscription,
 };
 
+use crate::difference::{
+    INCOMPLETE, apply_until_disk_is_full, fetch_batches, fetch_difference, list_difference,
+};
 use crate::support::*;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
@@ -79,7 +82,7 @@ impl Model {
                 id: CollectionId(timestamp),
                 name: name.clone(),
                 settings,
-                index_kind: None,
+                ..Collection::default()
             };
             let (existing, _) = self
                 .tables
@@ -112,6 +115,12 @@ impl Model {
             Operation::CommitRestore(_) => unreachable!("the generator restores nothing"),
             Operation::ChangeRows { .. }
             | Operation::Staged(_)
+            | Operation::CreateTextCollection(..)
+            | Operation::SetTextAttributes(_)
+            | Operation::SetAlias(_)
+            | Operation::DeleteAlias
+            | Operation::CommitRestoreWithAliases(..)
+            | Operation::SetKey(_)
             | Operation::BoundedChangeRows { .. }
             | Operation::BoundedStaged { .. } => {
                 unreachable!("the generator writes at cluster version 1")
@@ -170,7 +179,7 @@ fn apply_write(
     }
     for row in upserts {
         let (vector, attributes) = (
-            row.iter_components().collect(),
+            row.decode_vector().into_owned(),
             serde_json::from_str(row.attributes).unwrap(),
         );
         new_rows.push((
@@ -203,7 +212,10 @@ fn generate_command(random: &mut StdRng, model: &Model) -> Vec<u8> {
         ((random.random::<f64>().powi(2) * ID_COUNT as f64) as usize).to_string()
     });
     let vector: Vec<f32> = (0..dimension).map(|_| random.random()).collect();
-    let team = format!(r#"{{"team":{}}}"#, random.random_range(0..8));
+    let team = match random.random_range(0..8) {
+        number @ ..5 => format!(r#"{{"team":{number}}}"#),
+        number => format!(r#"{{"team":"{}"}}"#, "x".repeat(300 << (2 * (number - 5)))),
+    };
     let changes = [r#"{"team":null}"#, r#"{"open":true}"#, &team]
         .choose(random)
         .copied()
@@ -221,10 +233,7 @@ fn generate_command(random: &mut StdRng, model: &Model) -> Vec<u8> {
     let operation = match random.random_range(0..400) {
         0 => Operation::DropCollection,
         1..4 => Operation::SetIndexKind(random.random_bool(0.5).then_some(IndexKind::Partitioned)),
-        4..24 => Operation::CreateCollection(CollectionSettings {
-            dimension,
-            metric: Metric::Dot,
-        }),
+        4..24 => Operation::CreateCollection(CollectionSettings::new(dimension, Metric::Dot)),
         24..100 => {
             let row = table
                 .and_then(|(_, rows)| rows.get(&ids[6]))
@@ -241,6 +250,7 @@ fn generate_command(random: &mut StdRng, model: &Model) -> Vec<u8> {
                     .into_iter()
                     .collect(),
                 conditions: vec![Condition {
+                    collection: None,
                     id: &ids[6],
                     commit_timestamp,
                 }],
@@ -274,7 +284,7 @@ fn check_snapshot(snapshot: &Snapshot, expected: &Tables) {
         for (slot, row) in table.read_rows(table.scan_slots()) {
             let (vector, attributes) = (
                 row.vector.read().to_vec(),
-                serde_json::from_str(row.attributes).unwrap(),
+                serde_json::from_str(&row.attributes.read()).unwrap(),
             );
             rows.insert(
                 row.id.to_owned(),
@@ -298,7 +308,7 @@ fn check_snapshot(snapshot: &Snapshot, expected: &Tables) {
             assert!(
                 table
                     .scan_by_key(first_key)
-                    .eq(keys.range((first_key, 0)..).copied())
+                    .eq(keys.range((first_key, Slot(0))..).copied())
             );
         }
         let collection = Collection::clone(table.get_collection());
@@ -311,10 +321,10 @@ fn check_snapshot(snapshot: &Snapshot, expected: &Tables) {
 struct Subscriber {
     listener: Arc<RecordingListener>,
     subscription: Subscription,
-    tables: BTreeMap<CollectionId, (Collection, BTreeSet<u32>)>,
+    tables: BTreeMap<CollectionId, (Collection, BTreeSet<Slot>)>,
 }
 
-fn list_slots(snapshot: &Snapshot) -> BTreeMap<CollectionId, (Collection, BTreeSet<u32>)> {
+fn list_slots(snapshot: &Snapshot) -> BTreeMap<CollectionId, (Collection, BTreeSet<Slot>)> {
     let tables = snapshot.list_tables().map(|table| {
         let slots: BTreeSet<_> = table.scan_slots().collect();
         let row_count = table.find_visible_row_count();
@@ -425,6 +435,9 @@ fn run_history(seed: u64, seen_outcomes: &mut std::collections::HashSet<Option<E
             53..56 => drop(writer.write_checkpoint(log_state).unwrap()),
             56 => {
                 drop(writer);
+                for (snapshot, expected) in snapshots.drain(..) {
+                    check_snapshot(&snapshot, &expected);
+                }
                 (store, writer) = open_store(&store_path);
                 let log_state = store
                     .get_checkpoint()
@@ -481,4 +494,85 @@ fn store_matches_the_model() {
     }
     // Success and the five codes that the state machine can return.
     assert_eq!(seen_outcomes.len(), 6, "{seen_outcomes:?}");
+}
+
+/// Applies random batches, each with a repeat from `log`, to `model` and to all `writers`.
+fn apply_random_batches(
+    random: &mut StdRng,
+    model: &mut Model,
+    log: &mut Vec<Vec<u8>>,
+    writers: &mut [&mut StoreWriter],
+) {
+    for _ in 0..random.random_range(0..60) {
+        let mut commands = Vec::from_iter((0..8).map(|_| generate_command(random, model)));
+        commands.extend(log.iter().nth_back(random.random_range(0..150)).cloned());
+        let now_ms = model.timestamp.max(START).to_unix_millis() + random.random_range(0..2000);
+        let proposed = Timestamp::from_unix_millis(now_ms);
+        let expected = model.apply_batch(proposed, &commands);
+        for writer in &mut *writers {
+            assert_eq!(apply_batch(writer, proposed, &commands), expected);
+        }
+        log.push(commands.swap_remove(0));
+    }
+}
+
+#[test]
+fn a_store_matches_the_model_after_interrupted_differences() {
+    let mut incomplete_start_count = 0;
+    for seed in 0..4 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let root = tempfile::tempdir().unwrap();
+        let (store_path, spool_path) = (root.path().join("rows"), root.path().join("spool"));
+        let ((mut store, mut writer), (_, mut source)) =
+            (open_store(&store_path), Store::open_in_memory());
+        let (mut model, mut log) = (Model::default(), Vec::new());
+        for _ in 0..5 {
+            let base = writer.write_checkpoint(Vec::new()).unwrap().timestamp;
+            apply_random_batches(&mut random, &mut model, &mut log, &mut [&mut source]);
+            let abandoned = source.pin_source_state(base, Vec::new());
+            let mut spool = list_difference(&abandoned, &store, &spool_path).unwrap();
+            fetch_batches(
+                &mut spool,
+                &abandoned,
+                &spool_path,
+                random.random_range(0..16),
+            );
+            apply_random_batches(&mut random, &mut model, &mut log, &mut [&mut source]);
+            fetch_difference(
+                &source.pin_source_state(base, Vec::new()),
+                &store,
+                &spool_path,
+            );
+
+            let faults = [(); 2].map(|()| (random.random_range(1..16), random.random_bool(0.7)));
+            for (batch_count, is_restarted) in faults.into_iter().chain([(usize::MAX, false)]) {
+                let is_applied = apply_until_disk_is_full(&mut writer, &spool_path, batch_count);
+                if is_restarted || (is_applied && seed % 2 == 0) {
+                    drop(writer);
+                    (store, writer) = open_store(&store_path);
+                    if store.get_checkpoint().unwrap().log_state == INCOMPLETE {
+                        writer.mark_incomplete();
+                        incomplete_start_count += 1;
+                    }
+                }
+                if is_applied {
+                    break;
+                }
+            }
+            assert_eq!(
+                store.get_applied_timestamp(),
+                model.timestamp,
+                "seed {seed}"
+            );
+            check_snapshot(&store.pin_latest(), &model.tables);
+            // The repeats test the deduplication window.
+            apply_random_batches(
+                &mut random,
+                &mut model,
+                &mut log,
+                &mut [&mut source, &mut writer],
+            );
+        }
+    }
+    assert!(incomplete_start_count > 0);
 }

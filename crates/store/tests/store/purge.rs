@@ -121,11 +121,11 @@ fn deletes_make_a_checkpoint_due_that_releases_their_disk_space() {
     write_checkpoint(&mut writer);
     let deletes = Vec::from_iter((2000..10_000).map(|id| encode_delete(&id.to_string())));
     let drops = vec![encode(Operation::DropCollection)];
-    for (commands, max_bytes) in [(deletes, 2_300_000), (drops, 1000)] {
+    for (commands, max_bytes) in [(deletes, 2_900_000), (drops, 1000)] {
         assert!(!writer.is_checkpoint_due());
         writer.apply_batch(START, &commands);
         assert!(writer.is_checkpoint_due());
-        write_checkpoint(&mut writer);
+        write_due_checkpoints(&mut writer);
         let files = fs::read_dir(directory.path()).unwrap();
         let sizes = files.map(|file| file.unwrap().metadata().unwrap().len());
         assert!(sizes.sum::<u64>() < max_bytes);
@@ -159,7 +159,11 @@ fn a_purge_waits_until_the_parts_of_an_abandoned_write_have_left_the_files() {
     let (store, mut writer) = open_store(directory.path());
     create_rows(&mut writer, 1, 4);
     let (vector, mut changes) = ([DELETED_VALUE as f32; 4], RowChanges::default());
-    (changes.base.write.upserts).push(Upsert::new("a", &vector, "{}"));
+    changes
+        .base
+        .write
+        .upserts
+        .push(Upsert::new("a", &vector, "{}"));
     apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
     apply(&mut writer, &encode(Operation::DropCollection)).unwrap();
     let timestamp = write_checkpoint(&mut writer);
@@ -187,7 +191,9 @@ fn a_purge_does_not_wait_for_readers_of_rows_that_are_in_memory() {
     write_checkpoint(&mut writer);
     let snapshot = store.pin_latest();
     apply(&mut writer, &encode_delete("0")).unwrap();
-    (store.purge_expired_rows(write_checkpoint(&mut writer))).unwrap();
+    store
+        .purge_expired_rows(write_checkpoint(&mut writer))
+        .unwrap();
     assert!(!is_value_stored(directory.path(), DELETED_VALUE));
     assert_eq!(find_value(&snapshot, "0"), Some(DELETED_VALUE));
 }
@@ -224,7 +230,9 @@ fn a_purge_does_not_wait_for_the_reader_of_another_collection() {
     snapshot.restrict_to_collection(other_id);
     assert!(snapshot.find_table(COLLECTION).is_none() && snapshot.find_table("other").is_some());
     apply(&mut writer, &encode_delete("0")).unwrap();
-    (store.purge_expired_rows(write_checkpoint(&mut writer))).unwrap();
+    store
+        .purge_expired_rows(write_checkpoint(&mut writer))
+        .unwrap();
     assert!(!is_value_stored(directory.path(), DELETED_VALUE));
 }
 
@@ -261,6 +269,8 @@ fn deleting_a_few_long_rows_releases_their_disk_space() {
     for id in &long_ids {
         apply(&mut writer, &encode_delete(id)).unwrap();
     }
-    let checkpoint = writer.write_checkpoint(Vec::new()).unwrap();
+    write_checkpoint(&mut writer);
+    write_due_checkpoints(&mut writer);
+    let checkpoint = writer.get_store().get_checkpoint().unwrap();
     assert!(checkpoint.files.iter().all(|file| file.size < 100_000));
 }

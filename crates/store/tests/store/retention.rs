@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidegate_core::Timestamp;
 use tidegate_core::command::Operation;
-use tidegate_store::Store;
+use tidegate_store::{Slot, Store};
 
 use crate::support::*;
 
@@ -52,7 +52,7 @@ fn subscription_retains_versions_until_they_are_released() {
         let snapshot = subscription.pin_retained().unwrap();
         let table = snapshot.find_table(COLLECTION).unwrap();
         (0..table.get_slot_count())
-            .filter_map(|slot| Some(table.get_vector(slot)?[0]))
+            .filter_map(|slot| Some(table.read_vector(Slot(slot))?[0]))
             .collect()
     };
     let reader = subscription.pin(first).unwrap();

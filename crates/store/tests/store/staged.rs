@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{
-    AttributeUpdate, CommandOutcome, MetadataUpdate, Operation, Progress, RowChanges, Upsert,
+    AttributeUpdate, CommandOutcome, MetadataUpdate, Operation, RowChanges, StagingProgress, Upsert,
 };
 use tidegate_core::{ClusterVersion, Command, ErrorCode, Result, Timestamp};
 use tidegate_store::{Store, StoreWriter};
@@ -14,7 +14,9 @@ use tidegate_store::{Store, StoreWriter};
 use crate::support::*;
 
 fn execute_command(writer: &mut StoreWriter, command: &[u8]) -> Result<CommandOutcome> {
-    writer.apply_commands(START, &[command]).remove(0)
+    writer
+        .apply_commands(START, &[command], |_, _| {})
+        .remove(0)
 }
 
 fn encode_changes(changes: RowChanges<'_>) -> Vec<u8> {
@@ -52,7 +54,7 @@ fn encode_no_op() -> Vec<u8> {
     encode_action(u128::MAX, StagedAction::Abort)
 }
 
-fn run_step(writer: &mut StoreWriter, write_id: u128, budget_us: u64) -> Progress {
+fn run_step(writer: &mut StoreWriter, write_id: u128, budget_us: u64) -> StagingProgress {
     execute_command(writer, &encode_step(write_id, budget_us))
         .unwrap()
         .progress
@@ -110,6 +112,40 @@ fn an_update_of_a_deleted_row_is_refused_except_in_a_command_of_version_1() {
 }
 
 #[test]
+fn a_dotted_name_has_the_meaning_of_the_version_at_the_commit() {
+    for (version, expected_count) in [(ClusterVersion::V3, 1), (ClusterVersion::V4, 2)] {
+        for is_prepared in [false, true] {
+            let (store, mut writer) = Store::open_in_memory();
+            create_rows(&mut writer, 1, 2);
+            let mut rows = RowChanges::default();
+            for attributes in [r#"{"a.b":1}"#, r#"{"a":{"b":1}}"#] {
+                let upsert = Upsert::new(attributes, &[1.0, 0.0], attributes);
+                rows.base.write.upserts.push(upsert);
+            }
+            apply(&mut writer, &encode_changes(rows)).unwrap();
+            let changes = create_changes(Some(r#"{"a.b":1}"#), &[]);
+            apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
+            if is_prepared {
+                assert_eq!(run_step(&mut writer, 1, 100), StagingProgress::Complete);
+            }
+            let key = ClusterVersion::METADATA_KEY;
+            let raise = encode(Operation::SetMetadata(MetadataUpdate {
+                key,
+                expected_timestamp: store.pin_latest().get_metadata(key).unwrap().timestamp,
+                value: Some(&version.to_number().to_le_bytes()),
+            }));
+            apply(&mut writer, &raise).unwrap();
+            let outcome = execute_command(&mut writer, &encode_commit(1, 1)).unwrap();
+            assert_eq!(
+                outcome.deleted_count,
+                Some(expected_count),
+                "version {version}, is_prepared: {is_prepared}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_repeat_returns_the_first_count_after_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let mut writer = open_store(directory.path()).1;
@@ -120,7 +156,7 @@ fn a_repeat_returns_the_first_count_after_a_restart() {
     );
     let commit_copy = |writer: &mut StoreWriter, write_id| {
         apply(writer, &encode_part(write_id, 0, &changes)).unwrap();
-        assert_eq!(run_step(writer, write_id, 100), Progress::Complete);
+        assert_eq!(run_step(writer, write_id, 100), StagingProgress::Complete);
         execute_command(
             writer,
             &add_request_id(&encode_commit(write_id, 1), request_id),
@@ -147,7 +183,7 @@ fn steps_follow_their_budget_and_change_no_row() {
     let [small, large] = [(1, 5), (2, 50)].map(|(write_id, budget_us)| {
         apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
         (1..1000)
-            .find(|_| run_step(&mut writer, write_id, budget_us) == Progress::Complete)
+            .find(|_| run_step(&mut writer, write_id, budget_us) == StagingProgress::Complete)
             .unwrap()
     });
     assert!(large > 1 && small > 5 * large, "{small} and {large} steps");
@@ -169,7 +205,7 @@ fn an_abandoned_write_releases_its_collection_its_slots_and_its_request_id() {
     for write_id in 0..10 {
         apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
         let blocked_count =
-            (0..1000).find(|_| run_step(&mut writer, write_id, 1000) == Progress::Complete);
+            (0..1000).find(|_| run_step(&mut writer, write_id, 1000) == StagingProgress::Complete);
         assert_eq!(blocked_count.unwrap() > 0, write_id > 0);
     }
     assert!(get_slot_count(&store) < 400);
@@ -349,12 +385,12 @@ fn an_update_applies_only_within_its_row_limit_and_at_most_once() {
         apply(&mut writer, &encode_upsert("1", 10, 2)).unwrap();
         assert_eq!(
             commit_changes(&mut writer, 2 * ROW_BYTES).progress,
-            Progress::RowsTooLarge
+            StagingProgress::RowsTooLarge
         );
         assert_eq!(find_value(&store.pin_latest(), "0"), Some(1));
 
         let outcome = commit_changes(&mut writer, 2 * ROW_BYTES + 1);
-        assert_eq!(outcome.progress, Progress::Complete);
+        assert_eq!(outcome.progress, StagingProgress::Complete);
         assert_eq!(
             store.pin_latest().measure_rows(COLLECTION, &["1"]),
             ROW_BYTES
@@ -374,7 +410,7 @@ fn a_preparation_reports_the_step_that_exceeds_its_row_limit() {
     .unwrap();
     // Each step copies one row of about 1 kB.
     let step = add_row_limit(&encode_step(1, 1), 1500);
-    for expected in [Progress::Incomplete, Progress::RowsTooLarge] {
+    for expected in [StagingProgress::Incomplete, StagingProgress::RowsTooLarge] {
         assert_eq!(
             execute_command(&mut writer, &step).unwrap().progress,
             expected

@@ -1,6 +1,7 @@
 //! Command builders and readers shared by the tests.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -44,10 +45,10 @@ pub fn add_request_id(command: &[u8], request_id: [u8; 16]) -> Vec<u8> {
 }
 
 pub fn encode_creation(dimension: usize) -> Vec<u8> {
-    encode(Operation::CreateCollection(CollectionSettings {
+    encode(Operation::CreateCollection(CollectionSettings::new(
         dimension,
-        metric: Metric::L2,
-    }))
+        Metric::L2,
+    )))
 }
 
 /// Encodes an upsert whose vector components and attribute `value` all equal `value`.
@@ -100,7 +101,7 @@ pub fn find_value(snapshot: &Snapshot, id: &str) -> Option<u32> {
             .iter()
             .all(|&component| component == value)
     );
-    assert_eq!(row.attributes, format!(r#"{{"value":{value}}}"#));
+    assert_eq!(row.attributes.read(), format!(r#"{{"value":{value}}}"#));
     Some(value as u32)
 }
 
@@ -118,11 +119,34 @@ pub fn open_store(directory: &Path) -> (Arc<Store>, StoreWriter) {
 
 pub fn copy_checkpoint(checkpoint: &Checkpoint, directory: &Path) {
     for file in &checkpoint.files {
-        assert_eq!(
-            fs::copy(&file.path, directory.join(&file.name)).unwrap(),
-            file.size
-        );
+        let content = fs::read(&file.path).unwrap();
+        fs::write(directory.join(&file.name), &content[..file.size as usize]).unwrap();
     }
+}
+
+/// Writes checkpoints until none is due, with a tick before each.
+pub fn write_due_checkpoints(writer: &mut StoreWriter) {
+    for _ in 0..4 {
+        if writer.is_checkpoint_due() {
+            writer.apply_tick(START);
+            writer.write_checkpoint(Vec::new()).unwrap();
+        }
+    }
+    assert!(!writer.is_checkpoint_due());
+}
+
+/// Flips one bit of the file in place.
+pub fn flip_bit(path: &Path, offset: u64) {
+    let (file, mut byte) = (
+        fs::File::options()
+            .read(true)
+            .write(true)
+            .open(path)
+            .unwrap(),
+        [0],
+    );
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
 }
 
 pub fn copy_files(source: &Path, destination: &Path) {

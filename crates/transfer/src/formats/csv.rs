@@ -1,4 +1,9 @@
 //! CSV with a header line. The file is read twice, first for the types of its columns.
+//!
+//! Two stray quotes would turn several rows into one cell, so a file is refused if a quoted cell
+//! spans lines that are complete rows with vectors of the same dimension. Unless the delimiter is a
+//! comma or the header is quoted, it is also refused if each of its multiline rows contains a line
+//! that is a row with another id.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashSet};
@@ -55,10 +60,6 @@ pub(super) struct CsvSource {
 impl CsvSource {
     /// Uses the delimiter with which the header names the vector column.
     pub fn open(path: &Path, table: &Rc<CsvTable>, args: &InputArgs) -> Result<Self> {
-        ensure!(
-            path.metadata()?.is_file(),
-            "CSV is read twice, so it must be a regular file"
-        );
         let (mut most_names, mut header_error) = (Vec::new(), None);
         for &delimiter in DELIMITERS {
             let (text, file_bytes) = open_text(path)?;
@@ -181,7 +182,9 @@ impl CsvSource {
             row.ok().map(|row| row.id)
         };
         let record_id = parse_id(record);
-        (Vec::from_iter(record).join(delimiter).split(is_line_end))
+        Vec::from_iter(record)
+            .join(delimiter)
+            .split(is_line_end)
             .filter_map(|line| parse_id(&line.split(|byte| byte == delimiter).collect()))
             .filter(|id| Some(id) != record_id.as_ref())
             .collect()
@@ -225,7 +228,8 @@ impl CsvSource {
         let mut alignments: Vec<_> = self.header.iter().map(Alignment::new).collect();
         while let Some(records) = self.read_chunk()? {
             let Self { names, args, .. } = &self;
-            let rows: Vec<_> = (records.par_iter())
+            let rows: Vec<_> = records
+                .par_iter()
                 .map(|(_, record)| convert_untyped_record(record, names, args, id_type))
                 .collect();
             let mut valid_rows = Vec::new();
@@ -241,7 +245,8 @@ impl CsvSource {
                     hides_only_words |= row.is_ok() && ids.iter().all(|id| is_prose(id));
                     ambiguous_index.get_or_insert(*row_index);
                 }
-                has_text_id |= (row.as_ref())
+                has_text_id |= row
+                    .as_ref()
                     .is_ok_and(|row| TextType::from_value(&row.id) != TextType::Integer);
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));

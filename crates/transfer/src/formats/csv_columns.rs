@@ -27,9 +27,10 @@ pub(super) fn is_absent(cell: &str, column_type: TextType) -> bool {
 fn is_whole_number(cell: &str) -> bool {
     match TextType::from_value(cell) {
         TextType::Integer => true,
-        TextType::Float if cell.contains(['.', '+']) => {
-            (cell.trim_ascii().parse()).is_ok_and(|number: f64| number.fract() == 0.0)
-        }
+        TextType::Float if cell.contains(['.', '+']) => cell
+            .trim_ascii()
+            .parse()
+            .is_ok_and(|number: f64| number.fract() == 0.0),
         _ => false,
     }
 }
@@ -101,7 +102,7 @@ impl ColumnProfile {
 
     /// Ids are numbers only if all are whole, so `1.0` stays text beside `1.10`.
     pub fn choose_id_type(&self, name: &str) -> Result<TextType> {
-        (self.column_type)
+        self.column_type
             .filter(|_| self.whole_number_count == self.cell_count)
             .map_or_else(|| self.choose_text_type(name), Ok)
     }
@@ -128,7 +129,9 @@ pub(super) struct Alignment {
 impl Alignment {
     pub fn new(padded_name: &str) -> Self {
         Self {
-            width: (padded_name.ends_with(' ')).then(|| padded_name.chars().count()),
+            width: padded_name
+                .ends_with(' ')
+                .then(|| padded_name.chars().count()),
             has_trailing_space: false,
         }
     }

@@ -113,7 +113,10 @@ impl QuotingValidator {
 
     fn read_part(&mut self) -> io::Result<Vec<u8>> {
         let mut part = Vec::new();
-        (self.text.by_ref().take(MAX_PART_BYTES)).read_until(b'\n', &mut part)?;
+        self.text
+            .by_ref()
+            .take(MAX_PART_BYTES)
+            .read_until(b'\n', &mut part)?;
         if part.is_empty() && self.state == State::Quoted {
             return Err(self.create_error("has no closing quote before the end of the file"));
         }

@@ -1,4 +1,10 @@
 //! Lists the files of a Parquet data set.
+//!
+//! The order decides which row with a repeated id wins. It is the text order of the names, except
+//! that counters after the same prefix compare by value. Integers are counters unless they are
+//! fractions of a second, all have 8 or more digits like dates, or start words with letters that
+//! have one width or 8 or more characters. Short plain integers of different widths are always
+//! counters.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -81,7 +87,8 @@ fn find_counter_widths(entries: &[DirEntry]) -> HashMap<Vec<u8>, usize> {
             word_widths.push(word.count());
         }
     }
-    (widths.into_iter())
+    widths
+        .into_iter()
         .filter(|(_, (integer_widths, word_widths))| are_counters(integer_widths, word_widths))
         .filter_map(|(prefix, (widths, _))| Some((prefix.to_vec(), widths.into_iter().max()?)))
         .collect()
@@ -93,7 +100,9 @@ fn are_counters(integer_widths: &[usize], word_widths: &[usize]) -> bool {
     if integer_widths == word_widths {
         return word_widths.iter().any(is_short);
     }
-    let plain_widths: HashSet<_> = (integer_widths.iter().zip(word_widths))
+    let plain_widths: HashSet<_> = integer_widths
+        .iter()
+        .zip(word_widths)
         .filter(|(integer_width, word_width)| integer_width == word_width && is_short(word_width))
         .collect();
     plain_widths.len() > 1

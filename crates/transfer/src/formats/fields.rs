@@ -190,7 +190,9 @@ pub(super) fn create_time_error(field: &str) -> Error {
 /// Removes a fraction of zeros from a number that is too large for a float64, which it would become.
 pub(super) fn trim_large_integer(number: &str) -> &str {
     let integer = number.trim_end_matches('0').strip_suffix('.');
-    (integer.filter(|integer| integer.len() > f64::DIGITS as usize)).unwrap_or(number)
+    integer
+        .filter(|integer| integer.len() > f64::DIGITS as usize)
+        .unwrap_or(number)
 }
 
 /// An integer becomes its decimal digits, also when a data frame stored it as a float.

@@ -8,18 +8,19 @@ use anyhow::{Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
+use serde::de::IgnoredAny;
 use tidegate_core::Error;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_proto::Row;
 
 use super::fields::Record;
-use super::{
-    CHUNK_BYTES, InputArgs, InputRow, Output, Position, RowSink, RowSource, STANDARD_STREAM,
-    is_gzip_path,
-};
+use super::{CHUNK_BYTES, InputArgs, InputRow, Output, Position, RowSink, RowSource, is_gzip_path};
+use crate::stream::{is_sequential_input, open_input};
 
 pub(super) const MAX_LINE_BYTES: usize = MAX_REQUEST_BYTES;
 pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+const ROW_END: &[u8] = b"}\n";
 
 /// Rows that one task formats.
 const ROWS_PER_TASK: usize = 64;
@@ -29,9 +30,16 @@ pub(super) struct Line {
     pub number: u64,
     /// `None` if the line exceeds the limit.
     bytes: Option<Vec<u8>>,
+    has_line_feed: bool,
 }
 
 impl Line {
+    /// Returns whether the input ended before this line's JSON value did.
+    fn is_truncated(&self) -> bool {
+        let bytes = self.bytes.as_deref().filter(|_| !self.has_line_feed);
+        bytes.is_some_and(|bytes| serde_json::from_slice::<IgnoredAny>(bytes).is_err())
+    }
+
     pub fn parse(&self, args: &InputArgs) -> tidegate_core::Result<Record<'_>> {
         let bytes = self.bytes.as_deref().ok_or_else(|| {
             Error::invalid_argument(format!(
@@ -47,10 +55,7 @@ type TextInput = (Box<dyn BufRead>, Option<u64>);
 
 /// Opens UTF-8 text, or UTF-16 with a byte-order mark.
 pub(super) fn open_text(path: &Path) -> Result<TextInput> {
-    if path == Path::new(STANDARD_STREAM) {
-        return Ok((decode_text(io::stdin()), None));
-    }
-    decode_file(File::open(path)?, path)
+    decode_file(open_input(path)?, path)
 }
 
 /// `path` only selects the compression.
@@ -110,16 +115,19 @@ impl LineReader {
                 return Ok(Some(Line {
                     number: self.line_count,
                     bytes: None,
+                    has_line_feed: false,
                 }));
             }
             if bytes.starts_with(BYTE_ORDER_MARK) {
                 bytes.drain(..BYTE_ORDER_MARK.len());
             }
+            let has_line_feed = bytes.ends_with(b"\n");
             bytes.truncate(bytes.trim_ascii_end().len());
             if !bytes.is_empty() {
                 return Ok(Some(Line {
                     number: self.line_count,
                     bytes: Some(bytes),
+                    has_line_feed,
                 }));
             }
         }
@@ -129,6 +137,7 @@ impl LineReader {
 pub(super) struct JsonLinesSource {
     lines: LineReader,
     args: InputArgs,
+    is_stream: bool,
 }
 
 impl JsonLinesSource {
@@ -136,6 +145,7 @@ impl JsonLinesSource {
         Ok(Self {
             lines: LineReader::new(open_text(path)?),
             args: args.clone(),
+            is_stream: is_sequential_input(path),
         })
     }
 }
@@ -146,6 +156,12 @@ impl RowSource for JsonLinesSource {
         while self.lines.read_bytes < end
             && let Some(line) = self.lines.read_line()?
         {
+            // Any number of rows may be missing, so `--skip-invalid` must not count this as one.
+            ensure!(
+                !(self.is_stream && line.is_truncated()),
+                "it is truncated: line {} has no line feed and is not complete JSON",
+                line.number
+            );
             lines.push(line);
         }
         let args = &self.args;
@@ -167,9 +183,12 @@ impl RowSource for JsonLinesSource {
     }
 }
 
+/// Withholds the last [`ROW_END`] until it finishes, so that the reader of a stream gets a syntax
+/// error after a failed export.
 pub(super) struct JsonLinesSink {
-    pub output: Output,
+    output: Output,
     has_vectors: bool,
+    withheld_bytes: &'static [u8],
 }
 
 impl JsonLinesSink {
@@ -177,7 +196,14 @@ impl JsonLinesSink {
         Self {
             output,
             has_vectors,
+            withheld_bytes: &[],
         }
+    }
+
+    /// Ends the last row, and returns the output to commit.
+    pub fn finish_rows(mut self) -> io::Result<Output> {
+        self.output.file.write_all(self.withheld_bytes)?;
+        Ok(self.output)
     }
 }
 
@@ -190,7 +216,8 @@ fn format_rows(rows: &[Row], has_vectors: bool) -> io::Result<Vec<u8>> {
             text.extend(br#","vector":"#);
             serde_json::to_writer(&mut text, &row.vector)?;
         }
-        writeln!(text, r#","attributes":{}}}"#, row.attributes)?;
+        write!(text, r#","attributes":{}"#, row.attributes)?;
+        text.extend(ROW_END);
     }
     Ok(text)
 }
@@ -202,12 +229,16 @@ impl RowSink for JsonLinesSink {
             .par_chunks(ROWS_PER_TASK)
             .map(|rows| format_rows(rows, has_vectors))
             .collect();
-        let mut writer = self.output.create_writer()?;
-        texts?.iter().try_for_each(|text| writer.write_all(text))?;
-        Ok(writer.flush()?)
+        let texts = texts?;
+        let parts = std::iter::once(self.withheld_bytes).chain(texts.iter().map(Vec::as_slice));
+        if let Some(bytes) = Vec::from_iter(parts).concat().strip_suffix(ROW_END) {
+            self.output.file.write_all(bytes)?;
+            self.withheld_bytes = ROW_END;
+        }
+        Ok(())
     }
 
     fn finish(self: Box<Self>) -> Result<Vec<PathBuf>> {
-        Ok(vec![self.output.commit()?])
+        Ok(vec![self.finish_rows()?.commit()?])
     }
 }

@@ -26,12 +26,13 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use tidegate_core::validation::validate_vector_for_collection;
-use tidegate_core::{CollectionSettings, Metric};
+use tidegate_core::validation::validate_row_vector;
+use tidegate_core::{CollectionSettings, Metric, VectorType, command};
 use tidegate_proto::{Row, Upsert};
 
 pub(crate) use self::partitions::{InputFile, list_input_files};
-use crate::output::{Output, STANDARD_STREAM};
+use crate::output::Output;
+use crate::stream::{get_input_name, is_sequential_input, is_stream};
 
 /// A source reads about this many bytes at a time.
 const CHUNK_BYTES: usize = 2 << 20;
@@ -55,7 +56,6 @@ fn is_gzip_path(path: &Path) -> bool {
 impl Format {
     /// Returns `format`, or else the one that the extension of `path` denotes.
     pub fn resolve(format: Option<Self>, path: &Path) -> Result<Self> {
-        let is_stream = path == Path::new(STANDARD_STREAM);
         let is_gzip = is_gzip_path(path);
         let uncompressed_path = if is_gzip {
             &path.with_extension("")
@@ -74,16 +74,12 @@ impl Format {
             (None, "npy") => Self::Npy,
             (None, "npz") => Self::Npz,
             (None, "csv" | "tsv") => Self::Csv,
-            (None, _) if is_stream => Self::Jsonl,
+            (None, _) if is_stream(path) => Self::Jsonl,
             (None, _) => bail!(
                 "the extension of {} is not .jsonl, .parquet, .npy, .npz or .csv; pass --format if the file has one of these formats",
                 path.display()
             ),
         };
-        ensure!(
-            !is_stream || format == Self::Jsonl,
-            "only JSON Lines can use a standard stream; name a file"
-        );
         ensure!(
             !is_gzip || matches!(format, Self::Jsonl | Self::Csv | Self::Parquet),
             "a NumPy file cannot be read through gzip; decompress {}",
@@ -91,6 +87,16 @@ impl Format {
         );
         Ok(format)
     }
+}
+
+/// Refuses a `path` that can be read only once.
+fn check_seekable_input(path: &Path) -> Result<()> {
+    ensure!(
+        !is_sequential_input(path),
+        "{} must be a regular file; only rows in JSON Lines can be imported from a stream",
+        get_input_name(path).display()
+    );
+    Ok(())
 }
 
 /// Says where the parts of a row are.
@@ -144,6 +150,7 @@ pub(crate) struct VectorValidator {
     /// For a new collection, absent until the first valid row.
     pub dimension: Option<usize>,
     pub metric: Metric,
+    pub vector_type: VectorType,
 }
 
 impl VectorValidator {
@@ -151,8 +158,13 @@ impl VectorValidator {
         let settings = CollectionSettings {
             dimension: self.dimension.unwrap_or(row.vector.len()),
             metric: self.metric,
+            vector_type: self.vector_type,
         };
-        validate_vector_for_collection("vector", row.vector.iter().copied(), settings)?;
+        validate_row_vector(
+            "vector",
+            &command::Upsert::new(&row.id, &row.vector, ""),
+            settings,
+        )?;
         self.dimension = Some(settings.dimension);
         Ok(row)
     }
@@ -213,10 +225,15 @@ pub(crate) fn open_source(
 /// `shape` is the number of rows and their dimension.
 pub(crate) fn create_sink(
     format: Format,
-    path: &Path,
-    is_overwriting: bool,
+    output: Output,
     shape: [u64; 2],
 ) -> Result<Box<dyn RowSink>> {
+    let path = &output.path;
+    let metadata_path = npy::get_metadata_path(path);
+    ensure!(
+        format != Format::Npy || !(is_stream(path) || is_stream(&metadata_path)),
+        "a NumPy export is two regular files; export JSON Lines or Parquet to a stream"
+    );
     ensure!(
         !is_gzip_path(path) || format != Format::Jsonl,
         "export does not compress {}; pipe the output of `tidegate export -` to gzip",
@@ -227,15 +244,17 @@ pub(crate) fn create_sink(
         "{} must end in .npy, because the name of its metadata file omits the extension",
         path.display()
     );
-    let output = Output::create(path, is_overwriting)?;
     Ok(match format {
         Format::Csv | Format::Npz => {
             bail!("CSV and .npz are for import only; export to .jsonl, .parquet or .npy")
         }
         Format::Jsonl => Box::new(json_lines::JsonLinesSink::new(output, true)),
-        Format::Parquet => Box::new(parquet::ParquetSink::new(output, shape[1] as i32)?),
+        Format::Parquet => {
+            output.refuse_terminal()?;
+            Box::new(parquet::ParquetSink::new(output, shape[1] as i32)?)
+        }
         Format::Npy => {
-            let metadata_output = Output::create(&npy::get_metadata_path(path), is_overwriting)?;
+            let metadata_output = Output::create(&metadata_path, output.is_overwriting)?;
             Box::new(npy::NpySink::new(output, metadata_output, shape)?)
         }
     })

@@ -1,7 +1,7 @@
 //! NumPy arrays. Ids and attributes are in a JSON Lines file beside the array.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -197,7 +197,11 @@ pub(super) struct MetadataFile {
 
 impl MetadataFile {
     pub fn open(array_path: &Path, args: &InputArgs) -> Result<Self> {
-        let path = (args.metadata.clone()).unwrap_or_else(|| get_metadata_path(array_path));
+        let path = args
+            .metadata
+            .clone()
+            .unwrap_or_else(|| get_metadata_path(array_path));
+        super::check_seekable_input(&path)?;
         let file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && args.metadata.is_none() => {
                 None
@@ -314,7 +318,7 @@ impl RowSource for NpySource {
 
 pub(super) struct NpySink {
     output: Output,
-    writer: NpyWriter<f32, BufWriter<Box<dyn Write + Send>>>,
+    writer: NpyWriter<f32, BufWriter<File>>,
     metadata: JsonLinesSink,
 }
 
@@ -342,6 +346,6 @@ impl RowSink for NpySink {
 
     fn finish(self: Box<Self>) -> Result<Vec<PathBuf>> {
         self.writer.finish()?;
-        self.output.commit_pair(self.metadata.output)
+        self.output.commit_pair(self.metadata.finish_rows()?)
     }
 }

@@ -15,6 +15,7 @@ use super::fields::{Record, encode_string};
 use super::npy::{MetadataFile, NpySource, check_header};
 use super::npz_columns::{ColumnReader, open_column};
 use super::{InputArgs, InputRow, RowSource};
+use crate::progress::print_message;
 
 struct ArrayEntry {
     /// The position in the archive.
@@ -100,7 +101,8 @@ impl NpzSource {
             .iter()
             .filter(|entry| entry.shape.len() == 2)
             .collect();
-        let vector_entry = (entries.iter())
+        let vector_entry = entries
+            .iter()
             .find(|entry| entry.name == args.vector_field)
             .or_else(|| (matrices.len() == 1).then(|| matrices[0]))
             .with_context(|| describe_absence(&args.vector_field, "--vector-field"))?;
@@ -167,7 +169,8 @@ impl NpzSource {
             record.fields.insert(name.into(), json);
         }
         if row.attributes != "{}"
-            && (record.fields)
+            && record
+                .fields
                 .insert((&args.attributes_field).into(), &row.attributes)
                 .is_some()
         {
@@ -191,7 +194,7 @@ impl NpzSource {
 impl RowSource for NpzSource {
     fn read_rows(&mut self) -> Result<Option<Vec<InputRow>>> {
         for notice in self.notices.drain(..) {
-            eprintln!("{notice}");
+            print_message(format_args!("{notice}"));
         }
         let Some(rows) = self.vectors.read_rows()? else {
             return Ok(None);

@@ -62,8 +62,11 @@ fn format_duration(count: i64, unit: TimeUnits) -> Option<String> {
 }
 
 fn format_date_time(count: i64, unit: TimeUnits) -> Option<String> {
-    let get_time =
-        || (DateTime::UNIX_EPOCH.naive_utc()).checked_add_signed(convert_duration(count, unit)?);
+    let get_time = || {
+        DateTime::UNIX_EPOCH
+            .naive_utc()
+            .checked_add_signed(convert_duration(count, unit)?)
+    };
     let text = match unit {
         TimeUnits::Year => format_date_time(count.checked_mul(12)?, TimeUnits::Month)?,
         TimeUnits::Month => {

@@ -38,7 +38,10 @@ fn replace_non_finite_numbers(text: &str) -> Cow<'_, str> {
         Regex::new(r#"("(?:[^"\\]|\\.)*")|NaN|-?Infinity"#).expect("the pattern is valid")
     });
     PATTERN.replace_all(text, |captures: &Captures<'_>| {
-        (captures.get(1).map_or("null", |string| string.as_str())).to_owned()
+        captures
+            .get(1)
+            .map_or("null", |string| string.as_str())
+            .to_owned()
     })
 }
 

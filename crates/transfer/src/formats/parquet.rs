@@ -142,12 +142,15 @@ impl ParquetSource {
                 quote(&index.name)
             );
         }
-        let partition_fields: Vec<_> = (partitions.iter())
+        let partition_fields: Vec<_> = partitions
+            .iter()
             .filter(|partition| partition.is_inside_input || !is_export(&builder))
             .filter(|partition| is_absent(&partition.name))
             .map(|partition| (partition.name.clone(), partition.encode_value(&pandas)))
             .collect();
-        let has_external_id = (range_index.iter().map(|index| &index.name))
+        let has_external_id = range_index
+            .iter()
+            .map(|index| &index.name)
             .chain(partition_fields.iter().map(|(name, _)| name))
             .any(|name| *name == args.id_field);
         let id_column = (!has_external_id)
@@ -322,7 +325,7 @@ impl RowSource for ParquetSource {
 
 pub(super) struct ParquetSink {
     output: Output,
-    writer: ArrowWriter<BufWriter<Box<dyn Write + Send>>>,
+    writer: ArrowWriter<BufWriter<File>>,
     schema: SchemaRef,
     dimension: i32,
 }

@@ -129,7 +129,9 @@ impl FieldConverter<'_> {
                     DataType::FixedSizeBinary(RAW_VALUE_BYTES)
                 }
                 Some(column) if column.converted_type() == ConvertedType::JSON => {
-                    (field.metadata_mut()).insert(JSON_KEY.to_owned(), String::new());
+                    field
+                        .metadata_mut()
+                        .insert(JSON_KEY.to_owned(), String::new());
                     leaf_type.clone()
                 }
                 Some(column) if column.converted_type() == ConvertedType::ENUM => DataType::Utf8,
@@ -145,7 +147,11 @@ impl FieldConverter<'_> {
 fn explain_schema_error(file: &File, error: ParquetError) -> anyhow::Error {
     if error.to_string().contains("bit width of 128")
         && let Ok(metadata) = ParquetMetaDataReader::new().parse_and_finish(file)
-        && let Some(column) = (metadata.file_metadata().schema_descr().columns().iter())
+        && let Some(column) = metadata
+            .file_metadata()
+            .schema_descr()
+            .columns()
+            .iter()
             .find(|column| column.type_length() == 16 && column.logical_type_ref().is_none())
     {
         return anyhow!(
@@ -161,7 +167,10 @@ pub(super) fn create_reader_builder(file: File) -> Result<ParquetRecordBatchRead
         .map_err(|error| explain_schema_error(&file, error))?;
     let (schema, physical_schema) = (metadata.schema(), metadata.parquet_schema());
     refuse_variants(physical_schema.root_schema())?;
-    let is_from_spark = (schema.metadata().keys()).any(|key| key.starts_with("org.apache.spark."));
+    let is_from_spark = schema
+        .metadata()
+        .keys()
+        .any(|key| key.starts_with("org.apache.spark."));
     let mut converter = FieldConverter {
         columns: physical_schema.columns().iter(),
         default_time_zone: if is_from_spark { "UTC" } else { "" },

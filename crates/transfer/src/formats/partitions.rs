@@ -1,4 +1,8 @@
 //! Parquet data sets, whose partition columns exist only as directory names like `tenant=a`.
+//!
+//! The directories right above a file count, whether the command names the file or a directory. A
+//! file from `export` has only those below a directory that the command names. A column gets the
+//! type that pandas recorded, or else that of all its values in the command.
 
 use std::collections::HashMap;
 use std::path::{Component, Path, PathBuf};
@@ -62,16 +66,21 @@ pub(crate) fn list_input_files(
 ) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
     for input_path in paths {
-        let (format, paths) =
-            if input_path.is_dir() && format.is_none_or(|format| format == Format::Parquet) {
-                (Format::Parquet, list_directory(input_path)?)
-            } else {
-                (
-                    Format::resolve(format, input_path)?,
-                    vec![input_path.clone()],
-                )
-            };
+        let (format, paths) = if input_path.is_dir()
+            && !super::is_stream(input_path)
+            && format.is_none_or(|format| format == Format::Parquet)
+        {
+            (Format::Parquet, list_directory(input_path)?)
+        } else {
+            (
+                Format::resolve(format, input_path)?,
+                vec![input_path.clone()],
+            )
+        };
         for path in paths {
+            if format != Format::Jsonl {
+                super::check_seekable_input(&path)?;
+            }
             let partitions = match format {
                 Format::Parquet => parse_partitions(&path, input_path)
                     .with_context(|| format!("cannot read {}", path.display()))?,
@@ -123,7 +132,9 @@ fn resolve_parent_components(path: &Path) -> Result<PathBuf> {
 fn parse_partitions(path: &Path, input_path: &Path) -> Result<Vec<Partition>> {
     let depth = path.strip_prefix(input_path)?.components().count();
     let path = resolve_parent_components(path)?;
-    let pairs = (path.ancestors().skip(1))
+    let pairs = path
+        .ancestors()
+        .skip(1)
         .map_while(|directory| directory.file_name()?.to_str()?.split_once('='));
     let decode_pair = |((name, text), level): ((&str, &str), usize)| {
         Ok(Partition {

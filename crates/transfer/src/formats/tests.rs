@@ -45,6 +45,7 @@ fn read_files(paths: &[PathBuf], flags: &[&str]) -> Result<Vec<Result<Upsert, St
     for file in list_input_files(paths, None)? {
         let mut source = open_source(&file, &args, 0)?;
         source.infer_column_types(VectorValidator {
+            vector_type: VectorType::Float32,
             dimension: None,
             metric: Metric::L2,
         })?;
@@ -91,8 +92,7 @@ fn export_random_rows(path: &Path, row_count: usize) -> Vec<Result<Upsert, Strin
     let rows: Vec<_> = (0..row_count).map(create_row).collect();
     let mut sink = create_sink(
         Format::resolve(None, path).unwrap(),
-        path,
-        false,
+        Output::create(path, false).unwrap(),
         [row_count as u64, 5],
     )
     .unwrap();
@@ -118,9 +118,7 @@ fn every_format_round_trips_exactly() {
         for path in FILE_NAMES.map(|name| directory.path().join(name)) {
             let expected = export_random_rows(&path, row_count);
             assert!(read_file(&path, &[]).unwrap() == expected, "{path:?}");
-            let error = create_sink(Format::Jsonl, &path, false, [0, 5])
-                .err()
-                .unwrap();
+            let error = Output::create(&path, false).err().unwrap();
             assert!(error.to_string().contains("--overwrite"), "{error}");
         }
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 4);
@@ -447,6 +445,24 @@ fn mutated_files_give_valid_rows_or_errors() {
         }
         assert!(row_count > 0, "{path:?}");
     }
+}
+
+#[test]
+fn unfinished_export_to_a_stream_ends_inside_a_row() {
+    use std::os::fd::AsRawFd;
+
+    let (reader, writer) = std::io::pipe().unwrap();
+    let path = PathBuf::from(format!("/dev/fd/{}", writer.as_raw_fd()));
+    let output = Output::create(&path, false).unwrap();
+    let mut sink = create_sink(Format::Jsonl, output, [2, 1]).unwrap();
+    let row = Row {
+        attributes: "{}".to_owned(),
+        ..Row::default()
+    };
+    sink.write_rows(&[row]).unwrap();
+    drop((sink, writer));
+    let text = std::io::read_to_string(reader).unwrap();
+    assert_eq!(text, r#"{"id":"","vector":[],"attributes":{}"#);
 }
 
 #[test]

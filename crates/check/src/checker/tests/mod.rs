@@ -1,7 +1,10 @@
 //! One correct history, and for each promise a corruption of it that the checker must reject.
 
+mod aliases;
+mod groups;
 mod operations;
 mod promises;
+mod text;
 
 use std::time::Duration;
 
@@ -140,7 +143,7 @@ fn delete_row(key: Key) -> Mutation {
 }
 
 fn build_row(key: Key, version: Version, commit_timestamp: Timestamp) -> Row {
-    let vector_checksum = compute_vector_checksum(&generate_vector(version, DIMENSION));
+    let vector_checksum = compute_vector_checksum(&generate_workload_vector(version, DIMENSION));
     Row {
         key,
         commit_timestamp,
@@ -153,17 +156,19 @@ fn build_search(version: Version, k: u32) -> Search {
     Search {
         target: SearchTarget::Vector(QueryVector::EqualTo(version)),
         score_threshold: None,
+        grouping: None,
         k,
         filter: None,
         is_exact: false,
         includes_attributes: true,
         own_keys: Vec::new(),
+        named_rows: None,
     }
 }
 
 /// Ranks the rows of [`Scenario::new`] that are live at `watermark` by distance to `version`.
 fn rank_rows(version: Version, watermark: Timestamp) -> Vec<Hit> {
-    let query = generate_vector(version, DIMENSION);
+    let query = generate_workload_vector(version, DIMENSION);
     let mut hits: Vec<_> = (0..ROW_COUNT)
         .filter(|&key| key != 1 || watermark < DELETED)
         .map(|key| {
@@ -173,7 +178,8 @@ fn rank_rows(version: Version, watermark: Timestamp) -> Vec<Hit> {
             } else {
                 (key, LOADED)
             };
-            let score = Metric::L2.compute_score(&query, &generate_vector(version, DIMENSION));
+            let score =
+                Metric::L2.compute_score(&query, &generate_workload_vector(version, DIMENSION));
             Hit {
                 key,
                 commit_timestamp,

@@ -216,6 +216,33 @@ fn rejects_p8_missed_own_row() {
 }
 
 #[test]
+fn rejects_p8_own_row_that_loses_a_tie_to_an_unnamed_row() {
+    let is_shared = |version: &Version| get_vector_seed(*version) != *version;
+    let own_version = (200..).find(is_shared).unwrap();
+    let is_tied = |version: &Version| get_vector_seed(*version) == get_vector_seed(own_version);
+    let tied_version = (own_version + 1..).find(is_tied).unwrap();
+    for (named_keys, expected) in [(&[50][..], &[Promise::OwnWrite][..]), (&[50, 51], &[])] {
+        let mut scenario = Scenario::new();
+        let rows = [(50, own_version), (51, tied_version)];
+        scenario.add_write(5, upsert_rows(&rows), Ok(50));
+        let hash_key = |&key| tidegate_core::RowKey::from_id(&format_id(key)).0;
+        let search = Search {
+            own_keys: vec![50],
+            named_rows: Some(named_keys.iter().map(hash_key).collect()),
+            ..build_search(own_version, 1)
+        };
+        let hit = Hit {
+            key: 51,
+            commit_timestamp: 50,
+            attributes: Some(tied_version),
+            score: 0.0,
+        };
+        scenario.add_search(search, 50, &[hit]);
+        scenario.assert_violations(expected);
+    }
+}
+
+#[test]
 fn rejects_p9_second_application() {
     for result in [Ok(50), Err(Failure::NotFound)] {
         assert_rejected(Promise::AtMostOnce, |scenario| {

@@ -12,7 +12,10 @@ fn run_before_request(hook: &UploadHook, pattern: Vec<u8>, action: impl FnOnce()
     let action = Mutex::new(Some(action));
     hook.get_or_init(|| {
         Box::new(move |bytes| {
-            let action = (action.lock().unwrap()).take_if(|_| contains_bytes(bytes, &pattern));
+            let action = action
+                .lock()
+                .unwrap()
+                .take_if(|_| contains_bytes(bytes, &pattern));
             if let Some(action) = action {
                 action();
             }
@@ -138,4 +141,24 @@ fn restore_shows_progress_while_it_waits_for_indexes() {
     target.run("restore all.backup");
     assert_eq!(counts.lock().unwrap().last(), Some(&3));
     wait_until(|| restore::count_indexed_collections(&target.url) == 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn import_finds_an_existing_collection_by_its_alias() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    let session = connect(&server.url, Default::default()).await;
+    session
+        .create_collection("notes", 2, Metric::L2)
+        .await
+        .unwrap();
+    session.set_alias("current", "notes").await.unwrap();
+    fs::write(
+        directory.path().join("rows.jsonl"),
+        r#"{"id":"a","vector":[1,2]}"#,
+    )
+    .unwrap();
+    // A new collection would have the default metric, cosine.
+    server.run("import rows.jsonl --collection current");
+    assert_eq!(server.export_lines("notes").len(), 1);
 }

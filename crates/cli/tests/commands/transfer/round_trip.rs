@@ -149,6 +149,7 @@ async fn assert_all_interfaces_return(url: &str, collection: &str, expected: &[U
         collection: collection.to_owned(),
         ids,
         options: None,
+        ..Default::default()
     };
     let channel = connect_channel(url, &Default::default()).await.unwrap();
     let session = connect(url, Default::default()).await;

@@ -3,10 +3,11 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const RATE_SAMPLE_COUNT = 6;
+const INDEX_PAGE_LENGTH = 100;
 const UNREACHABLE_AGE_MS = 3000;
 const LAGGING_MS = 1000;
 const TIMESTAMP_COUNTER_BITS = 20n;
-const PROGRESS_UNITS = { transfer: "bytes", replay: "log entries", indexing: "rows" };
+const PROGRESS_UNITS = { loading: "bytes", transfer: "bytes", replay: "log entries", indexing: "rows" };
 
 class AuthenticationError extends Error {}
 
@@ -15,6 +16,7 @@ const formatCount = (count) => Math.round(count).toLocaleString("en");
 const metricSamples = [];
 // Kept only in memory, so that it ends with the page.
 let apiKey = "";
+let indexOffset = 0;
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -116,6 +118,28 @@ function renderIndexes(status) {
     index.sampled_recall?.toFixed(3) ?? "–",
   ]);
   getElement("indexes").replaceChildren(...(rows.length ? rows : [["No collections"]]).map(createRow));
+  const end = indexOffset + rows.length;
+  getElement("pages").hidden = rows.length === status.index_count;
+  getElement("page-range").textContent =
+    `${formatCount(indexOffset + 1)} to ${formatCount(end)} of ${formatCount(status.index_count)}`;
+  getElement("previous-page").disabled = indexOffset === 0;
+  getElement("next-page").disabled = end >= status.index_count;
+}
+
+/** Returns the status with the current page of indexes, or with the last page if that one is gone. */
+async function fetchStatus() {
+  const offset = indexOffset;
+  const path = `v1/status?index_offset=${offset}&index_limit=${INDEX_PAGE_LENGTH}`;
+  const status = await (await fetchResource(path)).json();
+  const pageCount = Math.max(1, Math.ceil(status.index_count / INDEX_PAGE_LENGTH));
+  indexOffset = Math.min(indexOffset, (pageCount - 1) * INDEX_PAGE_LENGTH);
+  return offset === indexOffset ? status : fetchStatus();
+}
+
+function turnPage(step) {
+  indexOffset = Math.max(0, indexOffset + step * INDEX_PAGE_LENGTH);
+  // The next refresh reports a failure.
+  fetchStatus().then(renderIndexes, () => {});
 }
 
 function parseMetrics(text) {
@@ -207,12 +231,12 @@ function showAlert(message) {
 async function refreshPage() {
   const content = getElement("content");
   try {
-    const status = await (await fetchResource("v1/status")).json();
-    renderTraffic(await (await fetchResource("metrics")).text());
+    const status = await fetchStatus();
+    renderIndexes(status);
+    renderTraffic(await (await fetchResource("metrics?collections=false")).text());
     renderSummary(status);
     renderCatchUp(status.catch_up);
     renderReplicas(status);
-    renderIndexes(status);
     showAlert(describeProblems(status));
     content.hidden = false;
     content.classList.remove("stale");
@@ -228,6 +252,9 @@ async function refreshPage() {
   }
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
+
+getElement("previous-page").addEventListener("click", () => turnPage(-1));
+getElement("next-page").addEventListener("click", () => turnPage(1));
 
 getElement("key-form").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -3,6 +3,24 @@
 use super::*;
 
 #[tokio::test(start_paused = true)]
+async fn all_bulk_batches_of_a_coordinator_share_one_limit() {
+    let (cluster, delay) = (Cluster::start_hashed(2), Duration::from_millis(100));
+    cluster.set_shard_behavior(0, Behavior::Slow(delay));
+    let request = Request {
+        search_count: 256,
+        timeout: Duration::from_secs(60),
+        ..Request::default()
+    };
+    let started_at = Instant::now();
+    futures::future::join_all((0..8).map(|_| search_and_check(&cluster, &request))).await;
+    let round_count = started_at.elapsed().div_duration_f64(delay) as usize;
+    assert_eq!(
+        round_count,
+        8 * 256 / crate::coordinator::batch::MAX_BULK_SEARCHES
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_slows_down_for_nodes_that_shed_it() {
     let cluster = Cluster::start_hashed(2);
     let request = Request {

@@ -112,7 +112,8 @@ impl State {
     }
 
     fn list_rows(&self, watermark: Timestamp) -> HashMap<&str, (f32, Timestamp)> {
-        (self.versions.iter())
+        self.versions
+            .iter()
             .filter(|version| version.2 <= watermark)
             .map(|(id, position, timestamp)| (id.as_str(), (*position, *timestamp)))
             .collect()
@@ -135,7 +136,9 @@ impl State {
             })
             .collect();
         hits.sort_by(|left, right| {
-            (left.score.total_cmp(&right.score)).then_with(|| left.id.cmp(&right.id))
+            left.score
+                .total_cmp(&right.score)
+                .then_with(|| left.id.cmp(&right.id))
         });
         hits.truncate(k);
         hits
@@ -148,7 +151,11 @@ impl State {
     ) -> Result<PartialResult> {
         let watermark = Timestamp(query.watermark);
         let stored = self.list_rows(watermark).get(&*query.id).map(|row| row.0);
-        let center = (query.vector.first().copied().or(stored))
+        let center = query
+            .vector
+            .first()
+            .copied()
+            .or(stored)
             .ok_or_else(|| Error::new(ErrorCode::NotFound, "no such row"))?;
         if matches!(target, SubqueryTarget::Shard(key) if key.layout != self.layout.get_id()) {
             return Err(build_refusal(Timestamp::ZERO));
@@ -172,6 +179,7 @@ impl State {
             collection_id: self.collection.0.0,
             metric: "l2".to_owned(),
             vector: vec![center],
+            term: 0,
         })
     }
 }
@@ -347,7 +355,10 @@ impl Cluster {
         let log_nodes: Vec<_> = (0..replica_count).map(create_log_node).collect();
         let layout = Arc::new(layout);
         self.state.lock().layout = Arc::clone(&layout);
-        let routes = (self.route_builder.lock()).build_routes(&map, layout, &log_nodes, None);
+        let routes = self
+            .route_builder
+            .lock()
+            .build_routes(&map, layout, &log_nodes, None);
         self.coordinator.set_routes(routes);
     }
 
@@ -405,17 +416,21 @@ impl Cluster {
                 Timestamp(timestamp),
             );
         }
-        (table.append(
-            ClusterIdentity::default(),
-            Timestamp::from_unix_millis(NEWEST_MS),
-            &[],
-        ))
-        .unwrap();
+        table
+            .append(
+                ClusterIdentity::default(),
+                Timestamp::from_unix_millis(NEWEST_MS),
+                &[],
+            )
+            .unwrap();
         table
     }
 
     pub fn upsert_row(&self, id: &str, position: f32, timestamp: Timestamp) {
-        (self.state.lock().versions).push((id.to_owned(), position, timestamp));
+        self.state
+            .lock()
+            .versions
+            .push((id.to_owned(), position, timestamp));
     }
 
     pub fn misplace_row(&self, id: &str, position: f32) {
@@ -434,9 +449,11 @@ impl Cluster {
     }
 
     pub fn search_exactly(&self, request: &Request, watermark: Timestamp) -> Vec<Hit> {
-        (self.state.lock()).find_hits(watermark, (request.position, request.k), |_, _, score| {
-            request.score_threshold.is_none_or(|max| score <= max)
-        })
+        self.state
+            .lock()
+            .find_hits(watermark, (request.position, request.k), |_, _, score| {
+                request.score_threshold.is_none_or(|max| score <= max)
+            })
     }
 
     pub async fn search(&self, request: &Request) -> Result<Answer> {
@@ -451,10 +468,11 @@ impl Cluster {
                 ..SearchQuery::default()
             },
             filter: "",
-            include_attributes: false,
+            ..Search::default()
         };
         let batch = SearchBatch {
-            is_bulk: false,
+            cluster_version: tidegate_core::ClusterVersion::CURRENT,
+            is_bulk: request.search_count > 16,
             collection: "points",
             searches: &vec![search; request.search_count],
             own_rows: &request.own_rows,

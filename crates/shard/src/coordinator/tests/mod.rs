@@ -307,7 +307,10 @@ async fn a_coordinator_leaves_a_saturated_copy_only_for_a_less_busy_one() {
     let copies = ["replica0-shard0", "replica1-shard0", "replica2-shard0"];
     // Returns the calls of the first copy in the last of 5 s.
     let count_calls = async |loads: [u32; 3]| {
-        (copies.iter().zip(loads)).for_each(|(copy, load)| cluster.set_load(copy, load));
+        copies
+            .iter()
+            .zip(loads)
+            .for_each(|(copy, load)| cluster.set_load(copy, load));
         let mut call_counts = Vec::new();
         for _ in 0..100 {
             sleep(Duration::from_millis(50)).await;

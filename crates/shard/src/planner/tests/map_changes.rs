@@ -120,7 +120,8 @@ fn the_active_layout_is_repaired_while_the_next_one_cannot_be_completed() {
                 _ => cluster.run_round(),
             }
             let copies = cluster.nodes.values_mut().flat_map(|node| &mut node.copies);
-            (copies.filter(|(key, _)| key.layout != active_id))
+            copies
+                .filter(|(key, _)| key.layout != active_id)
                 .for_each(|(_, ready_at)| *ready_at = Duration::MAX);
         }
         assert_eq!(cluster.count_copies(0), [1; 4]);

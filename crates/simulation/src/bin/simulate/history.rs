@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidegate_core::{Result, Timestamp, Watermark};
+use tidegate_core::{ClusterTerm, Result, Timestamp, Watermark};
 use tidegate_store::Snapshot;
 
 pub const COLLECTION: &str = "notes";
@@ -26,15 +26,17 @@ fn find_commit_timestamp(snapshot: &Snapshot, id: &str) -> Option<Timestamp> {
 #[derive(Debug)]
 pub struct Observation {
     pub watermark: Timestamp,
+    pub term: ClusterTerm,
     /// The commit timestamp of each key's row.
     versions: [Option<Timestamp>; KEY_COUNT],
 }
 
 impl Observation {
-    pub fn new(snapshot: &Snapshot, watermark: Watermark) -> Self {
+    pub fn new(snapshot: &Snapshot, watermark: Watermark, term: ClusterTerm) -> Self {
         let versions = std::array::from_fn(|key| find_commit_timestamp(snapshot, &get_key_id(key)));
         Self {
             watermark: watermark.0,
+            term,
             versions,
         }
     }
@@ -155,6 +157,7 @@ impl History {
         let Observation {
             watermark,
             versions,
+            ..
         } = match &read.result {
             Ok(observation) => observation,
             Err(error) if error.code.is_retryable() => return Ok(()),

@@ -7,11 +7,21 @@
 //!
 //! `mad-turmoil` replaces libc's clock and entropy for the whole process, so each seed runs in a
 //! process of its own.
+//!
+//! Faults arrive about four times a simulated second while eight sessions write and read. A run fails if:
+//!
+//! - an acknowledged write is lost or applied twice, or a refused write is applied;
+//! - a write is ordered before one that was acknowledged before it started;
+//! - a read's watermark is below its token, its staleness bound or, for a strong read, any earlier
+//!   acknowledged write;
+//! - a read's rows differ from the rows at its watermark;
+//! - 30 s after the last fault, a replica does not vote, writes do not commit or the replicas' rows differ.
 
 mod cluster;
 mod faults;
 mod history;
 mod node;
+mod transfer;
 mod workload;
 
 use std::cell::RefCell;
@@ -55,6 +65,12 @@ struct Arguments {
     /// Also replace removable replicas, reboot all machines, and start founders from their first disks.
     #[arg(long)]
     earlier_memberships: bool,
+    /// Also stall disks, slow all links, and recover from a reboot of all machines without one member.
+    #[arg(long, conflicts_with_all = ["removable_replicas", "earlier_memberships"])]
+    forced_recoveries: bool,
+    /// Also change a row in one replica's checkpoint, such that only the checksums show it.
+    #[arg(long, conflicts_with_all = ["removable_replicas", "earlier_memberships"])]
+    damaged_rows: bool,
     /// Let every disk be lost or rolled back at once, which the promises do not cover.
     #[arg(long)]
     lose_all_disks: bool,
@@ -91,16 +107,18 @@ fn run_seeds(arguments: &Arguments) -> bool {
             Command::new(program)
                 .arg(format!("--seed={seed}"))
                 .arg(format!("--replicas={}", arguments.replicas))
-                .arg(format!(
-                    "--removable-replicas={}",
-                    arguments.removable_replicas
-                ))
+                .args(
+                    (arguments.removable_replicas > 0)
+                        .then(|| format!("--removable-replicas={}", arguments.removable_replicas)),
+                )
                 .arg(format!("--seconds={}", arguments.seconds))
                 .args(
                     arguments
                         .founders
                         .map(|count| format!("--founders={count}")),
                 )
+                .args(arguments.forced_recoveries.then_some("--forced-recoveries"))
+                .args(arguments.damaged_rows.then_some("--damaged-rows"))
                 .args(arguments.lose_all_disks.then_some("--lose-all-disks"))
                 .args(
                     arguments
@@ -148,6 +166,9 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
     injector.remove_faults(&mut cluster)?;
     // Membership changes that a partition held arrive now.
     cluster.run_for(Duration::from_secs(2))?;
+    if arguments.forced_recoveries || arguments.damaged_rows {
+        injector.finish_recoveries(&mut cluster)?;
+    }
     cluster.run_until("readmission", RECOVERY_TIMEOUT, |nodes| {
         injector.restore_members(nodes);
         nodes.are_all_voting()
@@ -166,5 +187,10 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
         .get_common_snapshot()
         .expect("the replicas have converged");
     let summary = history.borrow().check_promises(&snapshot)?;
-    Ok(format!("{} faults, {summary}", injector.get_fault_count()))
+    Ok(format!(
+        "{} faults, {} interrupted transfers, {}, {summary}",
+        injector.get_fault_count(),
+        transfer::INTERRUPTION_COUNT.get(),
+        injector.counts
+    ))
 }

@@ -1,6 +1,6 @@
 //! One replica: the production log, row store and gate, around indexes that only lag.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,13 +13,15 @@ use tidegate_core::{Error, Result, SessionToken, Timestamp, Watermark};
 use tidegate_log::{LogConfig, Member, ReplicaId, ReplicatedLog};
 use tidegate_node::gate::{Gate, GateOutcome, GateSource, ReadRequirements};
 use tidegate_proto::ReadOptions;
+use tidegate_store::file::simulate_full_disk;
 use tidegate_store::{Snapshot, Store, StoreOptions};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{BASE_CLOCK_OFFSET_MS, Nodes, PORT, get_time};
-use crate::faults::get_memory_directory;
-use crate::history::Observation;
+use crate::faults::{get_damaged_canary_id, get_memory_directory};
+use crate::history::{COLLECTION, Observation};
+use crate::transfer::TransferInterrupter;
 
 /// Small, so that a replica that was down for a few seconds needs a state transfer.
 const RETENTION_BYTES: u64 = 32 << 10;
@@ -53,7 +55,7 @@ impl GateSource for Source {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
-        token.validate_positions(|identity, timestamp| self.log.check_token(identity, timestamp))
+        token.validate_positions(|term, timestamp| self.log.check_token(term, timestamp))
     }
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
@@ -77,6 +79,9 @@ impl GateSource for Source {
 pub struct Node {
     pub log: ReplicatedLog,
     pub store: Arc<Store>,
+    /// Whether a majority has outvoted its rows.
+    pub is_replaceable: Cell<bool>,
+    pub was_disputed: Cell<bool>,
     gate: Gate<Source>,
     nodes: Nodes,
     /// Requests that the replica's own runtime has yet to start.
@@ -89,9 +94,23 @@ impl Node {
         let members: Vec<_> = status.members.iter().map(|member| member.replica).collect();
         let applied = self.store.get_applied_timestamp();
         format!(
-            "leader {:?}, term {}, members {members:?}, {:?}, applied {applied}",
-            status.leader, status.term, status.recovery_cause
+            "leader {:?}, term {}, members {members:?}, {:?}, {:?}, applied {applied}",
+            status.leader,
+            status.term,
+            status.recovery_cause,
+            self.log.get_checksum_state()
         )
+    }
+
+    pub fn has_row(&self, id: &str) -> bool {
+        let snapshot = self.store.pin_latest();
+        snapshot
+            .find_table(COLLECTION)
+            .is_some_and(|table| table.find_by_id(id).is_some())
+    }
+
+    pub fn has_wrong_canary(&self) -> bool {
+        self.has_row(&get_damaged_canary_id())
     }
 
     /// Runs `task` on this replica's runtime.
@@ -125,7 +144,12 @@ impl Node {
                     .await?
                 {
                     GateOutcome::Local(snapshot, watermark) => {
-                        Observation::new(&snapshot, watermark)
+                        let term = self.log.get_read_term();
+                        Observation::new(
+                            &snapshot,
+                            watermark,
+                            term.ok_or(Error::unavailable("no cluster"))?,
+                        )
                     }
                     GateOutcome::Forwarded(observation) => observation,
                 },
@@ -166,7 +190,10 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
     let options = StoreOptions {
         checkpoint_interval_bytes: RETENTION_BYTES / 2,
     };
-    let (store, writer) = Store::open(&directory.join("rows"), options)?;
+    let rows_directory = directory.join("rows");
+    simulate_full_disk(&rows_directory, false);
+    let (store, writer) = Store::open(&rows_directory, options)?;
+    let (interrupter, subscription) = TransferInterrupter::subscribe(&store, rows_directory);
     let urls = nodes.list_urls();
     let member = Member {
         replica,
@@ -174,9 +201,12 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         zone: format!("zone{}", replica % 3),
     };
     let config = LogConfig {
+        // The default would end most recoveries from reports only after the next fault.
+        peer_discovery_period: Duration::ZERO,
         seed_urls: urls,
         flush_record_directory: Some(get_memory_directory(&directory)),
         retention_bytes: RETENTION_BYTES,
+        outage_retention_bytes: 0,
         ..LogConfig::new(directory.join("log"), member)
     };
     let log = ReplicatedLog::start(config, writer)?;
@@ -190,6 +220,8 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
     let node = Rc::new(Node {
         log: log.clone(),
         store,
+        is_replaceable: Cell::new(false),
+        was_disputed: Cell::new(false),
         gate,
         nodes: nodes.clone(),
         requests: RefCell::default(),
@@ -201,6 +233,12 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         while let Ok((stream, _)) = listener.accept().await {
             log.accept_simulated_connection(Box::new(stream));
         }
+    });
+
+    let outvoted_node = node.clone();
+    tokio::task::spawn_local(async move {
+        outvoted_node.log.wait_until_replaceable().await;
+        outvoted_node.is_replaceable.set(true);
     });
 
     let mut applied_faults = None;
@@ -217,7 +255,10 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         for request in node.requests.take() {
             tokio::task::spawn_local(request);
         }
-        backlog.push_back((get_time(), node.store.pin_latest()));
+        interrupter.prepare_next_attempt(rand::random());
+        let snapshot = node.store.pin_latest();
+        subscription.release_through(snapshot.get_timestamp());
+        backlog.extend(snapshot.is_complete().then(|| (get_time(), snapshot)));
         while let Some((_, snapshot)) =
             backlog.pop_front_if(|(time, _)| *time + indexing_delay < get_time())
         {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use tidegate_core::command::{Operation, Upsert, Write};
 use tidegate_core::{
-    ClusterIdentity, CollectionSettings, Command, Error, ErrorCode, Metric, Result, SessionToken,
+    ClusterTerm, CollectionSettings, Command, Error, ErrorCode, Metric, Result, SessionToken,
     Timestamp,
 };
 use tidegate_log::ReplicaId;
@@ -16,12 +16,15 @@ use tidegate_proto::{Consistency, OnLag, ReadOptions};
 use tokio::time::sleep;
 
 use crate::cluster::{BASE_CLOCK_OFFSET_MS, Cluster, Nodes, get_time};
+use crate::faults::get_damaged_canary_id;
 use crate::history::{
     COLLECTION, History, KEY_COUNT, ReadRecord, WriteOutcome, WriteRecord, get_key_id,
     get_marker_id,
 };
 use crate::node::call_node;
 
+/// A row that no session reads. It is the one that gets damaged.
+pub const CANARY_ID: &str = "canary-zzzzzzzzzzzzzzzzzzzzzzzzzzzzzzzzz";
 const SESSION_COUNT: usize = 8;
 const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_WRITE_ATTEMPTS: usize = 3;
@@ -66,28 +69,23 @@ pub fn start_workload(
         let mut urls = nodes.list_urls();
         urls.truncate(founder_count as usize);
         call_node(&nodes, 0, async |node| node.log.found_cluster(urls).await).await?;
-        let operation = Operation::CreateCollection(CollectionSettings {
-            dimension: 1,
-            metric: Metric::L2,
-        });
+        let operation = Operation::CreateCollection(CollectionSettings::new(1, Metric::L2));
         let command = Command {
             request_id: None,
             collection: COLLECTION,
             operation,
         };
-        let created_at = propose_command(&nodes, 0, command.encode()).await?;
-        let identity = nodes
-            .get_node(0)
-            .and_then(|node| node.log.get_cluster_identity());
-        let identity = identity.ok_or("the founded cluster has no identity")?;
+        propose_command(&nodes, 0, command.encode()).await?;
+        let (token_timestamp, token_term) =
+            propose_command(&nodes, 0, encode_canary_write()).await?;
 
         phase.set(Phase::Running);
         let run_session = async |_| {
             let mut session = Session {
                 nodes: &nodes,
                 history: &history,
-                identity,
-                token_timestamp: created_at,
+                token_timestamp,
+                token_term,
             };
             while phase.get() == Phase::Running {
                 match rand::random_bool(0.5) {
@@ -104,10 +102,30 @@ pub fn start_workload(
     workload
 }
 
-async fn propose_command(nodes: &Nodes, replica: ReplicaId, command: Vec<u8>) -> Result<Timestamp> {
-    call_node(nodes, replica, |node| {
-        node.log
-            .propose(command.into(), Instant::now() + WRITE_TIMEOUT)
+/// Returns the command that writes the canary row, and deletes its damaged version.
+pub fn encode_canary_write() -> Vec<u8> {
+    let (damaged_id, mut write) = (get_damaged_canary_id(), Write::default());
+    write.upserts.push(Upsert::new(CANARY_ID, &[0.0], "{}"));
+    write.deletes.push(&damaged_id);
+    let command = Command {
+        request_id: None,
+        collection: COLLECTION,
+        operation: Operation::Write(write),
+    };
+    command.encode()
+}
+
+/// Returns the commit timestamp, and the term for its token.
+async fn propose_command(
+    nodes: &Nodes,
+    replica: ReplicaId,
+    command: Vec<u8>,
+) -> Result<(Timestamp, ClusterTerm)> {
+    call_node(nodes, replica, async |node| {
+        let deadline = Instant::now() + WRITE_TIMEOUT;
+        let timestamp = node.log.propose(command.into(), deadline).await?;
+        let term = node.log.get_write_term();
+        Ok((timestamp, term.ok_or(Error::outcome_unknown("no cluster"))?))
     })
     .await
 }
@@ -115,11 +133,17 @@ async fn propose_command(nodes: &Nodes, replica: ReplicaId, command: Vec<u8>) ->
 struct Session<'a> {
     nodes: &'a Nodes,
     history: &'a RefCell<History>,
-    identity: ClusterIdentity,
     token_timestamp: Timestamp,
+    token_term: ClusterTerm,
 }
 
 impl Session<'_> {
+    fn advance_token(&mut self, timestamp: Timestamp, term: ClusterTerm) {
+        if timestamp > self.token_timestamp {
+            (self.token_timestamp, self.token_term) = (timestamp, term);
+        }
+    }
+
     /// Overwrites or deletes a shared key, and in the same command inserts a marker row, whose
     /// presence at the end shows whether and when the command was applied.
     async fn write(&mut self) {
@@ -150,8 +174,8 @@ impl Session<'_> {
         let mut outcome = WriteOutcome::Refused;
         for _ in 0..MAX_WRITE_ATTEMPTS {
             match propose_command(self.nodes, self.nodes.choose_replica(), command.encode()).await {
-                Ok(timestamp) => {
-                    self.token_timestamp = self.token_timestamp.max(timestamp);
+                Ok((timestamp, term)) => {
+                    self.advance_token(timestamp, term);
                     outcome = WriteOutcome::Acknowledged {
                         timestamp,
                         time: get_time(),
@@ -170,7 +194,8 @@ impl Session<'_> {
 
     async fn read(&mut self) {
         let token_timestamp = rand::random_bool(0.7).then_some(self.token_timestamp);
-        let token = token_timestamp.map(|timestamp| SessionToken::new(self.identity, timestamp));
+        let token =
+            token_timestamp.map(|timestamp| SessionToken::extend(None, self.token_term, timestamp));
         let is_strong = rand::random_bool(0.25);
         let max_staleness_ms = *[0, 300, 1000, 5000]
             .choose(&mut rand::rng())
@@ -202,7 +227,7 @@ impl Session<'_> {
         })
         .await;
         if let Ok(observation) = &result {
-            self.token_timestamp = self.token_timestamp.max(observation.watermark);
+            self.advance_token(observation.watermark, observation.term);
         }
         self.history.borrow_mut().add_read(ReadRecord {
             token_timestamp,

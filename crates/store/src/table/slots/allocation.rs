@@ -4,7 +4,7 @@ use std::alloc::{self, Layout};
 use std::mem::ManuallyDrop;
 use std::ptr::NonNull;
 
-/// An owned heap block, aligned to 4 bytes, whose content is unspecified.
+/// An owned heap block, aligned to 8 bytes, whose content is unspecified.
 pub(super) struct Allocation {
     address: NonNull<u8>,
     size_bytes: usize,
@@ -17,7 +17,7 @@ unsafe impl Sync for Allocation {}
 
 #[inline]
 fn get_layout(size_bytes: usize) -> Layout {
-    Layout::from_size_align(size_bytes.max(1), align_of::<u32>())
+    Layout::from_size_align(size_bytes.max(1), align_of::<u64>())
         .expect("a row is smaller than the address space")
 }
 

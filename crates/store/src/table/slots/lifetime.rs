@@ -31,7 +31,8 @@ impl AtomicLifetime {
     /// Marks the slot as holding a version that has not been committed.
     #[inline]
     pub fn stage(&self) {
-        (self.commit_timestamp).store(Timestamp::MAX.0, Ordering::Release);
+        self.commit_timestamp
+            .store(Timestamp::MAX.0, Ordering::Release);
     }
 
     /// Makes the version live from `timestamp` on.

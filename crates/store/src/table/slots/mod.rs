@@ -1,4 +1,4 @@
-//! The memory of row versions. This is the only module of the crate with `unsafe` code, which lets
+//! The memory of row versions. Its `unsafe` code lets
 //! readers borrow a row while the writer reuses other slots.
 //!
 //! # Safety argument
@@ -10,16 +10,23 @@
 //! 4. The writer stores the commit timestamp before the expiry, and a reader loads them in the
 //!    opposite order. So a reader that sees a new version's expiry also sees its commit timestamp,
 //!    which is above every existing pin.
-//! 5. An external vector that was replaced by an equal copy is freed only after every pin that
-//!    could have loaded its address is dropped.
+//! 5. An external field or an inline vector that was replaced by an equal copy is freed only after
+//!    every pin that could have loaded its address is dropped.
+//!
+//! [`Slots::score_speculatively`] is the one exception to rule 2. Like the reader of a sequence lock, it
+//! reads cells that the writer may be changing, and its result counts only for a slot that is then found
+//! to be covered. Such a slot has not changed since the pin was created.
 
 #![allow(unsafe_code)]
 
 mod allocation;
 mod external;
+mod inline;
 mod lifetime;
-mod read_ahead;
+mod loader;
 mod text;
+mod vacancies;
+mod verification;
 
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
@@ -28,22 +35,38 @@ use std::{slice, thread};
 
 use allocation::Allocation;
 use bytemuck::Zeroable;
-use external::{ExternalMemory, Garbage, MAPPED_FLAG};
-pub(crate) use external::{MappedFile, MappedVector};
+pub(super) use external::LongAttributes;
+use external::{ExternalField, ExternalMemory, FileReferences, MAPPED_FLAG};
+pub(crate) use external::{
+    FieldContent, FileCopy, FileLocation, MappedFile, REDIRECTION_ROW_COUNT, Redirection,
+};
+use inline::InlineVectors;
 use lifetime::AtomicLifetime;
+pub(crate) use loader::SlotLoader;
 use parking_lot::Mutex;
-use text::{TextPool, read_checksum, read_text, take_text};
-use tidegate_core::Timestamp;
+use text::{TextPool, get_block_bytes, read_checksum, read_text, take_text};
 use tidegate_core::command::Upsert;
-use tidegate_kernels::{SegmentedArray, prefetch, prefetch_address, prefetch_pages};
+use tidegate_core::{CollectionSettings, Metric, Timestamp, VectorType};
+use tidegate_filter::elision::elide_long_strings;
+use tidegate_kernels::{
+    ExactQuery, SegmentedArray, prefetch, prefetch_address, prefetch_ahead, prefetch_pages,
+};
+use vacancies::Vacancies;
 
-use super::stored_vector::compute_checksum;
 use super::{Lifetime, Row, StoredVector};
-use crate::pins::{Holder, Pin, PinRegistry, Protection};
+use crate::checksum::compute_content_checksum;
+use crate::disk::{StoredBytes, request_bytes};
+use crate::pins::{Holder, Pin, Protection};
 
 /// Vectors up to this dimension stay in memory, addressed by slot. Longer ones are read from
 /// checkpoint files, so the kernel decides how many of them are resident.
 const MAX_INLINE_DIMENSION: usize = 256;
+
+/// The most slots in a call to [`TableView::score_speculatively`](crate::TableView::score_speculatively).
+pub const SPECULATIVE_BATCH_LENGTH: usize = 128;
+
+/// Slots that a full table adds at once.
+const GROWTH_SLOT_COUNT: u32 = 16;
 
 /// A table with more slots is freed on its own thread, so that no reader or writer pauses. A slot
 /// can hold 80 KiB.
@@ -62,6 +85,24 @@ struct Version {
     /// Header, id and attributes. It is null in a vacant slot.
     text: AtomicPtr<u8>,
     links: Links,
+}
+
+impl Row<'_> {
+    /// Returns about how much memory the store needs for this row once a checkpoint has written it.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        /// The means of arrays that grow in steps.
+        const ID_INDEX_BYTES: usize = 16;
+        const CHECKPOINT_BYTES: usize = 14;
+        const EXTENT_BYTES: usize = 6;
+        let is_long = self.attributes.has_long_strings();
+        let dimension = self.vector.get_float32_size_bytes() / size_of::<f32>();
+        let vector_bytes = match has_external_vectors(dimension) {
+            true => size_of::<ExternalField>() + EXTENT_BYTES,
+            false => self.vector.get_size_bytes() + usize::from(is_long) * EXTENT_BYTES,
+        };
+        let text_bytes = get_block_bytes(self.id, self.attributes.get_elided(), is_long);
+        size_of::<Version>() + ID_INDEX_BYTES + CHECKPOINT_BYTES + vector_bytes + text_bytes
+    }
 }
 
 /// The neighbors of a version among those of the same id.
@@ -91,34 +132,57 @@ impl Link {
 // SAFETY: it consists of two atomic integers.
 unsafe impl Zeroable for AtomicLifetime {}
 
-#[derive(Zeroable)]
-struct ExternalVector {
-    address: AtomicPtr<f32>,
-    /// The kernel can read a mapped page again at any time, so every use verifies the vector.
-    checksum: AtomicU32,
+/// The data of a new version.
+pub(crate) struct RowContent<'a> {
+    pub id: &'a str,
+    /// Only a table with external vectors accepts one in a file.
+    pub vector: FieldContent<'a>,
+    pub elided_attributes: &'a str,
+    /// Absent if the attributes equal their elided form.
+    pub long_attributes: Option<FieldContent<'a>>,
+    /// See [`Row::content_checksum`].
+    pub checksum: u32,
+}
+
+impl<'a> RowContent<'a> {
+    /// `buffer` receives the elided attributes.
+    #[inline]
+    pub fn from_upsert(row: Upsert<'a>, buffer: &'a mut String) -> Self {
+        let is_long = elide_long_strings(row.attributes, buffer);
+        Self {
+            id: row.id,
+            vector: FieldContent::Bytes(row.vector),
+            elided_attributes: if is_long { buffer } else { row.attributes },
+            long_attributes: is_long.then_some(FieldContent::Bytes(row.attributes.as_bytes())),
+            checksum: compute_content_checksum(row),
+        }
+    }
 }
 
 enum Vectors {
-    Inline(SegmentedArray<u8>),
+    Inline(InlineVectors),
     /// A vector is on the heap until a checkpoint has written it.
-    External(SegmentedArray<ExternalVector>),
+    External(SegmentedArray<ExternalField>),
 }
 
 struct SlotMemory {
-    dimension: usize,
+    vector_bytes: usize,
+    vector_type: VectorType,
     versions: SegmentedArray<Version>,
     vectors: Vectors,
 }
 
 impl SlotMemory {
-    fn new(dimension: usize) -> Self {
-        let vectors = if has_external_vectors(dimension) {
+    fn new(settings: CollectionSettings) -> Self {
+        let vector_bytes = settings.get_vector_bytes();
+        let vectors = if has_external_vectors(settings.dimension) {
             Vectors::External(SegmentedArray::new(1))
         } else {
-            Vectors::Inline(SegmentedArray::new(dimension * size_of::<f32>()))
+            Vectors::Inline(InlineVectors::new(vector_bytes))
         };
         Self {
-            dimension,
+            vector_bytes,
+            vector_type: settings.vector_type,
             versions: SegmentedArray::new(1),
             vectors,
         }
@@ -131,7 +195,7 @@ impl SlotMemory {
             "a table holds fewer than 2^32 row versions"
         );
         match &self.vectors {
-            Vectors::Inline(vectors) => vectors.reserve_rows(slot_count),
+            Vectors::Inline(vectors) => vectors.reserve_slots(slot_count),
             Vectors::External(vectors) => vectors.reserve_rows(slot_count),
         }
         self.versions.reserve_rows(slot_count);
@@ -147,8 +211,7 @@ impl SlotMemory {
         &self.versions.get_row(slot as usize)[0]
     }
 
-    /// Fills `slot` with `text` and `vector`. An external vector is copied unless `mapped_vector`
-    /// has its address.
+    /// Fills `slot` with `text` and `vector`.
     ///
     /// # Safety
     ///
@@ -158,23 +221,21 @@ impl SlotMemory {
         &self,
         slot: u32,
         text: *mut u8,
-        vector: &[u8],
-        mapped_vector: Option<*mut f32>,
+        vector: FieldContent<'_>,
+        files: &mut FileReferences,
     ) {
-        assert_eq!(vector.len(), self.dimension * size_of::<f32>());
-        let version = self.get_version(slot);
-        version.text.store(text, Ordering::Release);
-        match &self.vectors {
+        assert_eq!(vector.get_size_bytes(), self.vector_bytes);
+        self.get_version(slot).text.store(text, Ordering::Release);
+        match (&self.vectors, vector) {
             // SAFETY: no pin covers a vacant slot, and no other thread writes it.
-            Vectors::Inline(vectors) => unsafe { vectors.write_row(slot as usize, vector) },
-            Vectors::External(vectors) => {
-                let address = mapped_vector
-                    .unwrap_or_else(|| Allocation::new(vector.len()).fill([vector]).cast());
-                let external = &vectors.get_row(slot as usize)[0];
-                external
-                    .checksum
-                    .store(compute_checksum(vector), Ordering::Relaxed);
-                external.address.store(address, Ordering::Release);
+            (Vectors::Inline(vectors), FieldContent::Bytes(bytes)) => unsafe {
+                vectors.write_vector(slot, bytes)
+            },
+            (Vectors::Inline(_), FieldContent::File(..)) => {
+                panic!("slot {slot} needs an inline vector")
+            }
+            (Vectors::External(vectors), _) => {
+                vectors.get_row(slot as usize)[0].fill(vector, files);
             }
         }
     }
@@ -190,21 +251,17 @@ impl SlotMemory {
     /// `slot` must hold a version whose memory stays allocated and unchanged for `'a`.
     #[inline]
     unsafe fn get_vector<'a>(&self, slot: u32) -> StoredVector<'a> {
-        let (address, checksum): (*const f32, _) = match &self.vectors {
-            Vectors::Inline(vectors) => (vectors.get_row_pointer(slot as usize).cast(), None),
-            Vectors::External(vectors) => {
-                let external = &vectors.get_row(slot as usize)[0];
-                let address = external.address.load(Ordering::Acquire);
-                let is_mapped = address.addr() & MAPPED_FLAG != 0;
-                (
-                    address.map_addr(|address| address & !MAPPED_FLAG),
-                    is_mapped.then(|| external.checksum.load(Ordering::Relaxed)),
-                )
+        // SAFETY: guaranteed by the caller.
+        let bytes = unsafe {
+            match &self.vectors {
+                Vectors::Inline(vectors) => {
+                    let address = vectors.get_address(slot);
+                    StoredBytes::new(slice::from_raw_parts(address, self.vector_bytes), None)
+                }
+                Vectors::External(vectors) => vectors.get_row(slot as usize)[0].get_bytes(),
             }
         };
-        // SAFETY: guaranteed by the caller.
-        let components = unsafe { slice::from_raw_parts(address, self.dimension) };
-        StoredVector::new(components, checksum)
+        StoredVector::new(bytes, self.vector_type)
     }
 
     /// # Safety
@@ -226,41 +283,36 @@ impl SlotMemory {
         }
     }
 
-    /// Takes ownership of an external vector that was removed from its slot, if it is on the heap.
-    ///
-    /// # Safety
-    ///
-    /// `vector` must have no other owner.
-    unsafe fn take_heap_vector(&self, vector: *mut f32) -> Option<Allocation> {
-        let address = NonNull::new(vector.cast()).filter(|_| vector.addr() & MAPPED_FLAG == 0)?;
-        // SAFETY: `write` allocated the block with this size.
-        Some(unsafe { Allocation::from_raw(address, self.dimension * size_of::<f32>()) })
-    }
-
-    /// Makes `slot` vacant. Returns its text block, and the address of its vector if that is mapped.
+    /// Makes `slot` vacant. Returns its text block, and its mapped addresses.
     ///
     /// # Safety
     ///
     /// No other thread may use the data of `slot`.
     #[inline]
-    unsafe fn free(&self, slot: u32) -> Option<(Allocation, Option<*mut f32>)> {
+    unsafe fn free(&self, slot: u32) -> Option<(Allocation, [Option<*mut u8>; 2])> {
         let version = self.get_version(slot);
         let text = NonNull::new(version.text.load(Ordering::Acquire))?;
         version.text.store(ptr::null_mut(), Ordering::Release);
-        let mapped_vector = match &self.vectors {
+        // SAFETY: the slot was the only owner.
+        unsafe {
+            let fields = self.list_fields(slot, read_text(text.as_ptr()).1.long);
+            let mapped_addresses = fields.map(|field| field?.clear());
+            Some((take_text(text), mapped_addresses))
+        }
+    }
+
+    /// Returns the external vector and attributes of `slot`.
+    #[inline]
+    fn list_fields<'a>(
+        &'a self,
+        slot: u32,
+        long: Option<&'a LongAttributes>,
+    ) -> [Option<&'a ExternalField>; 2] {
+        let vector = match &self.vectors {
             Vectors::Inline(_) => None,
-            Vectors::External(vectors) => {
-                let vector = vectors.get_row(slot as usize)[0]
-                    .address
-                    .swap(ptr::null_mut(), Ordering::AcqRel);
-                // SAFETY: the slot was the only owner.
-                unsafe { self.take_heap_vector(vector) }
-                    .is_none()
-                    .then_some(vector)
-            }
+            Vectors::External(vectors) => Some(&vectors.get_row(slot as usize)[0]),
         };
-        // SAFETY: as above.
-        Some((unsafe { take_text(text) }, mapped_vector))
+        [vector, long.map(|long| &long.0)]
     }
 }
 
@@ -276,7 +328,10 @@ impl Drop for SlotMemory {
 /// The readers' side. `pin` parameters must come from the store that owns the table.
 pub(crate) struct Slots {
     memory: SlotMemory,
+    /// The writer takes this lock in every batch, so other threads hold it only briefly.
     external: Mutex<ExternalMemory>,
+    /// Held by each [`Redirection`].
+    redirection_lock: Mutex<()>,
 }
 
 impl Slots {
@@ -305,11 +360,11 @@ impl Slots {
             .filter(|version| pin.covers(version.lifetime.load()))
     }
 
-    #[inline]
-    pub fn get_vector<'a>(&'a self, slot: u32, pin: &'a Pin) -> Option<&'a [f32]> {
+    #[inline(always)]
+    pub fn get_vector<'a>(&'a self, slot: u32, pin: &'a Pin) -> Option<StoredVector<'a>> {
         self.find_covered_version(slot, pin)?;
         // SAFETY: `pin` covers the version for `'a`.
-        Some(unsafe { self.memory.get_vector(slot) }.read())
+        Some(unsafe { self.memory.get_vector(slot) })
     }
 
     #[inline]
@@ -317,6 +372,55 @@ impl Slots {
         let version = self.find_covered_version(slot, pin)?;
         // SAFETY: `pin` covers the version for `'a`.
         Some(unsafe { self.memory.read_row(slot, version) })
+    }
+
+    /// Sets each of `distances` to the distance of its slot from `query`, if `pin` covers that slot,
+    /// and otherwise to any value. The vectors must be inline.
+    pub fn score_speculatively(
+        &self,
+        query: &ExactQuery,
+        slots: &[u32],
+        _pin: &Pin,
+        distances: &mut [f64],
+    ) {
+        let Vectors::Inline(vectors) = &self.memory.vectors else {
+            panic!("speculative scores need inline vectors");
+        };
+        let Some(last_slot) = self.get_slot_count().checked_sub(1) else {
+            return;
+        };
+        let (size_bytes, vector_type) = (self.memory.vector_bytes, self.memory.vector_type);
+        let mut addresses = [ptr::null(); SPECULATIVE_BATCH_LENGTH];
+        let addresses = &mut addresses[..slots.len()];
+        for (address, &slot) in addresses.iter_mut().zip(slots) {
+            *address = vectors.get_address(slot.min(last_slot));
+        }
+        let addresses = prefetch_ahead(
+            addresses,
+            size_bytes,
+            |addresses| {
+                for &address in addresses {
+                    prefetch_pages(address, size_bytes);
+                }
+            },
+            |address| prefetch_address(address, size_bytes),
+        );
+        for (address, distance) in addresses.zip(distances) {
+            // SAFETY: a reserved cell stays mapped as long as `self`, and any bits are valid components.
+            // Rust has no atomic vector load, so this stands for relaxed loads, which is what the
+            // supported CPUs perform. No address or length is derived from a component.
+            let bytes = unsafe { slice::from_raw_parts(address, size_bytes) };
+            *distance = StoredVector::new(StoredBytes::new(bytes, None), vector_type)
+                .compute_distance(query);
+        }
+    }
+
+    /// Returns the checksums of the vector and the attributes of `row`, which is in `slot`, if they
+    /// are external. They are valid once a checkpoint has written the row.
+    #[inline]
+    pub fn get_field_checksums(&self, slot: u32, row: &Row<'_>) -> [Option<u32>; 2] {
+        let fields = self.memory.list_fields(slot, row.attributes.long);
+        fields.map(|field| field.map(ExternalField::get_checksum))
     }
 
     #[inline]
@@ -338,42 +442,43 @@ impl Slots {
         if slot >= self.get_slot_count() {
             return;
         }
-        let size_bytes = self.memory.dimension * size_of::<f32>();
+        let size_bytes = self.memory.vector_bytes;
         match &self.memory.vectors {
-            Vectors::Inline(vectors) => {
-                prefetch(vectors.get_row_pointer(slot as usize), size_bytes)
-            }
+            Vectors::Inline(vectors) => prefetch(vectors.get_address(slot), size_bytes),
             Vectors::External(vectors) => {
                 let address = vectors.get_row(slot as usize)[0]
                     .address
                     .load(Ordering::Relaxed);
                 if should_read_file && address.addr() & MAPPED_FLAG != 0 {
-                    read_ahead::request_pages(address.cast(), size_bytes);
+                    request_bytes(address.addr() & !MAPPED_FLAG, size_bytes);
                 }
-                prefetch(address.cast(), size_bytes);
+                prefetch(address, size_bytes);
             }
         }
     }
 
     /// Each kind of cache miss has its own short loop, in which the misses overlap.
     pub fn prefetch_vector_pages(&self, slots: &[u32]) {
-        let (slot_count, size_bytes) = (
-            self.get_slot_count(),
-            self.memory.dimension * size_of::<f32>(),
-        );
-        let rows = (slots.iter().filter(|&&slot| slot < slot_count)).map(|&slot| slot as usize);
+        let (slot_count, size_bytes) = (self.get_slot_count(), self.memory.vector_bytes);
+        let rows = slots
+            .iter()
+            .filter(|&&slot| slot < slot_count)
+            .map(|&slot| slot as usize);
         match &self.memory.vectors {
             Vectors::Inline(vectors) => {
-                (rows.clone())
-                    .for_each(|row| prefetch_pages(vectors.get_row_pointer(row), size_bytes));
+                rows.clone()
+                    .for_each(|row| prefetch_pages(vectors.get_address(row as u32), size_bytes));
             }
             Vectors::External(vectors) => {
                 rows.clone().for_each(|row| vectors.prefetch_row_start(row));
-                let addresses = (rows.clone())
+                let addresses = rows
+                    .clone()
                     .map(|row| vectors.get_row(row)[0].address.load(Ordering::Relaxed));
-                (addresses.clone()).for_each(|address| prefetch_pages(address.cast(), size_bytes));
+                addresses
+                    .clone()
+                    .for_each(|address| prefetch_pages(address, size_bytes));
                 for address in addresses.filter(|address| address.addr() & MAPPED_FLAG != 0) {
-                    read_ahead::request_pages(address.cast(), size_bytes);
+                    request_bytes(address.addr() & !MAPPED_FLAG, size_bytes);
                 }
             }
         }
@@ -404,7 +509,10 @@ impl Slots {
 impl Drop for Slots {
     fn drop(&mut self) {
         if self.memory.versions.get_row_count() > MAX_SLOTS_FREED_INLINE {
-            let memory = std::mem::replace(&mut self.memory, SlotMemory::new(1));
+            let memory = std::mem::replace(
+                &mut self.memory,
+                SlotMemory::new(CollectionSettings::new(1, Metric::L2)),
+            );
             let external = std::mem::take(self.external.get_mut());
             // If no thread can start, the closure is dropped here.
             let _ = thread::Builder::new()
@@ -414,66 +522,21 @@ impl Drop for Slots {
     }
 }
 
-/// Fills a table from several threads before any reader exists.
-pub(crate) struct SlotLoader(Slots);
-
-impl SlotLoader {
-    pub fn new(dimension: usize, slot_count: usize) -> Self {
-        let memory = SlotMemory::new(dimension);
-        memory.reserve(slot_count);
-        Self(Slots {
-            memory,
-            external: Mutex::default(),
-        })
-    }
-
-    /// Fills the vacant `slot`. `location` holds a copy of the vector.
-    pub fn write(
-        &self,
-        slot: u32,
-        row: Upsert<'_>,
-        timestamp: Timestamp,
-        location: Option<MappedVector<'_>>,
-    ) {
-        let dimension = self.0.memory.dimension;
-        let vector = location.filter(|_| has_external_vectors(dimension)).map(
-            |MappedVector { file, offset }| {
-                self.0.external.lock().add_reference(file);
-                file.locate_vector(offset, dimension)
-            },
-        );
-        let text = TextPool::default().create(row);
-        let previous_text = self
-            .0
-            .memory
-            .get_version(slot)
-            .text
-            .swap(text, Ordering::AcqRel);
-        assert!(previous_text.is_null(), "slot {slot} is not vacant");
-        // SAFETY: the swap claimed the slot for this thread.
-        unsafe { self.0.memory.write(slot, text, row.vector, vector) };
-        self.0.memory.start_lifetime(slot, timestamp);
-    }
-
-    pub(super) fn finish(self) -> SlotWriter {
-        SlotWriter {
-            slots: Arc::new(self.0),
-            text_pool: TextPool::default(),
-        }
-    }
-}
-
 /// A filled slot that no pin covers, until it is committed or cleared.
 pub(crate) struct StagedSlot {
     pub(super) slot: u32,
     /// The size of the row.
     pub size_bytes: usize,
+    /// The part of it that leaves the heap after a checkpoint.
+    pub(super) external_bytes: u32,
 }
 
 /// The only handle that changes a published table.
 pub(super) struct SlotWriter {
     slots: Arc<Slots>,
+    vacancies: Vacancies,
     text_pool: TextPool,
+    elided_attributes: String,
 }
 
 impl SlotWriter {
@@ -482,25 +545,43 @@ impl SlotWriter {
         &self.slots
     }
 
-    /// Adds `count` vacant slots at the end.
-    pub fn grow(&mut self, count: u32) {
-        self.slots
-            .memory
-            .reserve(self.slots.get_slot_count() as usize + count as usize);
+    #[inline]
+    fn allocate_slot(&mut self) -> u32 {
+        /// The slot that is used this many upserts later is prefetched.
+        const PREFETCH_DISTANCE: usize = 4;
+        let slot = self.vacancies.take_slot().unwrap_or_else(|| {
+            let (memory, first_slot) = (&self.slots.memory, self.slots.get_slot_count());
+            memory.reserve(first_slot as usize + GROWTH_SLOT_COUNT as usize);
+            for slot in (first_slot + 1..first_slot + GROWTH_SLOT_COUNT).rev() {
+                self.vacancies.add_slot(memory, slot);
+            }
+            first_slot
+        });
+        if let Some(later_slot) = self.vacancies.peek_slot(PREFETCH_DISTANCE - 1) {
+            self.slots.prefetch_version(later_slot);
+            self.slots.prefetch_vector_start(later_slot);
+        }
+        slot
     }
 
-    /// Fills the vacant `slot`, and leaves its lifetime empty.
+    /// Fills a vacant slot, and leaves its lifetime empty.
     #[inline]
-    pub fn stage(&mut self, slot: u32, row: Upsert<'_>) -> StagedSlot {
+    pub fn stage(&mut self, row: Upsert<'_>) -> StagedSlot {
+        let slot = self.allocate_slot();
         assert!(self.get_row(slot).is_none(), "slot {slot} is not vacant");
-        let text = self.text_pool.create(row);
+        let content = RowContent::from_upsert(row, &mut self.elided_attributes);
+        let no_files = &mut FileReferences::default();
+        let text = self.text_pool.create(&content, no_files);
         let memory = &self.slots.memory;
-        // `move_vectors` recognizes a reused slot by its commit timestamp.
         memory.get_version(slot).lifetime.stage();
         // SAFETY: the slot is vacant, and `&mut self` is the only writer.
-        unsafe { memory.write(slot, text, row.vector, None) };
+        unsafe { memory.write(slot, text, content.vector, no_files) };
+        let is_external = matches!(memory.vectors, Vectors::External(_));
+        let external_bytes = usize::from(is_external) * row.vector.len()
+            + content.long_attributes.map_or(0, |_| row.attributes.len());
         StagedSlot {
             slot,
+            external_bytes: external_bytes as u32,
             size_bytes: row.get_size_bytes(),
         }
     }
@@ -542,88 +623,32 @@ impl SlotWriter {
             return Err(holder);
         }
         // SAFETY: no pin covers the version.
-        if let Some((text, mapped_vector)) = unsafe { self.slots.memory.free(slot) } {
+        if let Some((text, mapped_addresses)) = unsafe { self.slots.memory.free(slot) } {
             self.text_pool.recycle(text);
-            if let Some(vector) = mapped_vector {
-                self.slots.external.lock().remove_reference(vector);
+            self.vacancies.add_slot(&self.slots.memory, slot);
+            for address in mapped_addresses.into_iter().flatten() {
+                self.slots.external.lock().files.remove(address);
             }
         }
         Ok(())
     }
 
-    /// Returns to the operating system the pages of vectors around `slots` that are entirely vacant.
-    pub fn discard_vacant_vectors(&mut self, mut slots: Vec<u32>) {
-        /// The slots in this many bytes on each side are examined.
-        const SCAN_BYTES: usize = 64 << 10;
-        let Vectors::Inline(vectors) = &self.slots.memory.vectors else {
-            return;
-        };
-        let is_vacant = |slot: &u32| self.get_row(*slot).is_none();
-        let scan_count = SCAN_BYTES / vectors.get_row_length();
-        slots.sort_unstable();
-        let mut end = 0;
-        for slot in slots {
-            if slot as usize >= end {
-                let (before, after) = ((0..slot).rev(), slot..self.slots.get_slot_count());
-                let start = slot as usize - before.take(scan_count).take_while(is_vacant).count();
-                end = slot as usize + after.take(scan_count).take_while(is_vacant).count();
-                // SAFETY: no pin covers a vacant slot, and `&mut self` is the only writer.
-                unsafe { vectors.discard_rows(start..end) };
-            }
-        }
-    }
-
-    /// Serves each vector of `moves` from its equal copy in a checkpoint taken at `timestamp`.
-    /// Slots that were cleared or reused since then are skipped.
-    pub fn move_vectors<'a>(
+    /// Does a step of returning the memory of vacant slots, and returns whether another is due.
+    pub fn compact_vectors(
         &mut self,
-        moves: impl Iterator<Item = (u32, MappedVector<'a>)>,
-        timestamp: Timestamp,
-        registry: &PinRegistry,
-    ) {
-        let memory = &self.slots.memory;
-        let Vectors::External(addresses) = &memory.vectors else {
-            return;
-        };
-        let mut external = self.slots.external.lock();
-        let (mut vectors, mut files, mut min_commit_timestamp) =
-            (Vec::new(), Vec::new(), Timestamp::MAX);
-        for (slot, MappedVector { file, offset }) in moves {
-            let address = &addresses.get_row(slot as usize)[0].address;
-            let commit_timestamp = self.slots.get_lifetime(slot).commit_timestamp;
-            if commit_timestamp > timestamp || address.load(Ordering::Relaxed).is_null() {
-                continue;
-            }
-            external.add_reference(file);
-            let old_vector = address.swap(
-                file.locate_vector(offset, memory.dimension),
-                Ordering::AcqRel,
-            );
-            min_commit_timestamp = min_commit_timestamp.min(commit_timestamp);
-            // SAFETY: the slot was the only owner, and the garbage list outlives all readers of it.
-            match unsafe { memory.take_heap_vector(old_vector) } {
-                Some(allocation) => vectors.push(allocation),
-                None => files.extend(external.remove_reference(old_vector)),
-            }
-        }
-        let pin_id = registry.get_next_pin_id();
-        external.garbage.push(Garbage {
-            pin_id,
-            min_commit_timestamp,
-            _vectors: vectors,
-            _files: files,
-        });
+        row_count: usize,
+        protection: &Protection,
+        budget: usize,
+    ) -> bool {
+        self.vacancies
+            .compact(&self.slots.memory, row_count, protection, budget)
     }
 
-    /// Frees moved vectors that no reader can reach, and returns whether any are left.
-    pub fn collect_garbage(&mut self, protection: &Protection) -> bool {
-        if matches!(self.slots.memory.vectors, Vectors::Inline(_)) {
-            return false;
-        }
-        let garbage = &mut self.slots.external.lock().garbage;
-        garbage.retain(|garbage| {
-            protection.has_older_pin(garbage.pin_id, garbage.min_commit_timestamp)
-        });
-        !garbage.is_empty()
+    /// Frees the copies that a [`Redirection`] has replaced, and returns whether any are left.
+    pub fn collect_garbage(&mut self, protection: &Protection, budget: &mut usize) -> bool {
+        self.slots
+            .external
+            .lock()
+            .collect_garbage(protection, budget)
     }
 }

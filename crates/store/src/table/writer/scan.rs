@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use tidegate_core::Timestamp;
 
 use super::{ExpiredVersion, PREFETCH_GROUP_SIZE, TableWriter};
+use crate::Slot;
 use crate::filter_matcher::FilterMatcher;
 use crate::pins::PinRegistry;
 use crate::table::{Lifetime, Tag};
@@ -33,7 +34,7 @@ struct MatchedVersion {
 /// Every live row that matches is in `matches`, is untested, or was inserted in the current batch.
 pub(crate) struct FilterScan {
     untested_range: Range<u32>,
-    untested_slots: VecDeque<u32>,
+    untested_slots: VecDeque<Slot>,
     /// One list for each step. One growing array would pause the writer to copy itself.
     matches: Vec<Vec<MatchedVersion>>,
 }
@@ -43,7 +44,9 @@ impl FilterScan {
     pub fn start(table: &TableWriter, matcher: &FilterMatcher, registry: &PinRegistry) -> Self {
         let (filter, slot_count) = (matcher.get_filter(), table.shared.slots.get_slot_count());
         let max_count = MAX_CANDIDATES.min(slot_count as usize / MIN_SLOTS_PER_CANDIDATE);
-        let candidates = (registry.list_listeners().iter())
+        let candidates = registry
+            .list_listeners()
+            .iter()
             .filter(|_| filter.count_operands() <= MAX_INDEXED_OPERANDS)
             .find_map(|listener| listener.select_slots(table.collection.id, filter, max_count));
         Self {
@@ -54,7 +57,7 @@ impl FilterScan {
     }
 
     /// Must receive the inserted slots of every batch that ends after [`start`](Self::start).
-    pub fn add_slots(&mut self, slots: &[u32]) {
+    pub fn add_slots(&mut self, slots: &[Slot]) {
         self.untested_slots.extend(slots);
     }
 
@@ -68,8 +71,12 @@ impl FilterScan {
         let slots = &table.shared.slots;
         let mut matches = Vec::new();
         while !budget.is_zero() {
-            let take_slot =
-                || (self.untested_slots.pop_front()).or_else(|| self.untested_range.next());
+            let take_slot = || {
+                self.untested_slots
+                    .pop_front()
+                    .map(|slot| slot.0)
+                    .or_else(|| self.untested_range.next())
+            };
             let mut group: SmallVec<[u32; PREFETCH_GROUP_SIZE]> = std::iter::from_fn(take_slot)
                 .take(PREFETCH_GROUP_SIZE)
                 .inspect(|&slot| slots.prefetch_version(slot))
@@ -80,10 +87,17 @@ impl FilterScan {
             let group_cost = SLOT_COST * group.len() as u32;
             group.retain(|slot| table.is_live(*slot));
             group.iter().for_each(|&slot| slots.prefetch_text(slot));
-            for slot in group {
-                let row = table.slots.get_row(slot).expect("the slot is live");
+            let rows = group
+                .iter()
+                .map(|&slot| (slot, table.slots.get_row(slot).expect("the slot is live")));
+            for (_, row) in rows.clone() {
+                if row.attributes.is_read_by(matcher.get_filter()) {
+                    row.attributes.prefetch();
+                }
+            }
+            for (slot, row) in rows {
                 if budget.is_zero() {
-                    self.untested_slots.push_back(slot);
+                    self.untested_slots.push_back(Slot(slot));
                 } else if matcher.matches(row.attributes, budget) {
                     matches.push(MatchedVersion {
                         version: ExpiredVersion {

@@ -128,7 +128,8 @@ fn invalid_row_does_not_change_the_column_types() {
 fn byte_order_mark_of_an_appended_part_is_removed() {
     let csv = "id,vector,open,team\n1,[.5 -2],true,é\n\"2\",[.1 3],,\n";
     for (name, text) in [("rows.csv.gz", csv), ("rows.jsonl.gz", CLEAN_LINES)] {
-        let bytes: Vec<_> = (text.lines())
+        let bytes: Vec<_> = text
+            .lines()
             .flat_map(|line| compress_text(&format!("\u{feff}{line}\n")))
             .collect();
         assert_eq!(read_bytes(name, bytes, &[]).unwrap(), read_clean_rows());

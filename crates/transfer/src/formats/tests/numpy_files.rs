@@ -75,7 +75,9 @@ fn archive_times_become_iso_8601_and_nat_is_absent() {
             encode_archive("x", &times),
             &["--first-id", "0"],
         );
-        let attributes: Vec<_> = (rows.unwrap().into_iter())
+        let attributes: Vec<_> = rows
+            .unwrap()
+            .into_iter()
             .map(|row| Some(row.ok()?.attributes))
             .collect();
         let expected = expected.map(|text| format!(r#"{{"x":"{text}"}}"#));
@@ -116,8 +118,7 @@ fn export_that_would_share_its_metadata_file_is_refused() {
     let directory = TempDir::new().unwrap();
     let result = create_sink(
         Format::Npy,
-        &directory.path().join("rows.mon"),
-        true,
+        Output::create(&directory.path().join("rows.mon"), true).unwrap(),
         [0, 1],
     );
     let error = result.err().unwrap();

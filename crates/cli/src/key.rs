@@ -1,0 +1,90 @@
+//! `tidegate key`.
+
+use std::io::{self, Write};
+
+use clap::Subcommand;
+use tidegate_client::proto::{
+    CollectionNames, Consistency, KeyDefinition, ListKeysRequest, ReadOptions,
+};
+use tidegate_transfer::connect_to_cluster;
+
+use crate::admin_client::NodeArgs;
+
+#[derive(Subcommand)]
+pub enum KeyCommand {
+    /// Create a key and print it. This revokes an earlier key with the same name
+    Create {
+        /// Name of the key, which logs show
+        name: String,
+        /// What the key may do
+        #[arg(long, value_parser = ["read", "write", "admin"])]
+        role: String,
+        /// A collection or alias that the key may use; repeat it for more [default: all]
+        #[arg(long = "collection", value_name = "NAME")]
+        collections: Option<Vec<String>>,
+        /// The attributes of the rows that the key may use, such as '{"tenant": "acme"}'
+        #[arg(long, value_name = "JSON")]
+        scope: Option<String>,
+        #[command(flatten)]
+        node: NodeArgs,
+    },
+    /// Revoke a key
+    Delete {
+        /// Name of the key
+        name: String,
+        #[command(flatten)]
+        node: NodeArgs,
+    },
+    /// Print the name, role, collections and scope of each key, separated by tabs
+    List(NodeArgs),
+}
+
+pub async fn run(command: KeyCommand) -> anyhow::Result<()> {
+    let (KeyCommand::Create { node, .. }
+    | KeyCommand::Delete { node, .. }
+    | KeyCommand::List(node)) = &command;
+    let session = connect_to_cluster(&node.url, &node.credentials)
+        .await?
+        .create_session();
+    match command {
+        KeyCommand::Create {
+            name,
+            role,
+            collections,
+            scope,
+            ..
+        } => {
+            let definition = KeyDefinition {
+                name,
+                role,
+                collections: collections.map(|names| CollectionNames { names }),
+                scope,
+            };
+            let key = session.create_key(definition).await?;
+            writeln!(io::stdout(), "{key}")?;
+        }
+        KeyCommand::Delete { name, .. } => {
+            session.delete_key(&name).await?;
+            writeln!(io::stdout(), "the key fails on every node within 5 s")?;
+        }
+        KeyCommand::List(_) => {
+            let options = Some(ReadOptions {
+                consistency: Consistency::Strong.into(),
+                ..ReadOptions::default()
+            });
+            for key in session.read(ListKeysRequest { options }).await?.keys {
+                let collections = key
+                    .collections
+                    .map_or("-".to_owned(), |list| list.names.join(","));
+                let scope = key.scope.as_deref().unwrap_or("-");
+                writeln!(
+                    io::stdout(),
+                    "{}\t{}\t{collections}\t{scope}",
+                    key.name,
+                    key.role
+                )?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,302 @@
+//! Incremental backups, interrupted ones, and both in S3.
+
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Stdio;
+use std::thread;
+
+use rustix::process::Signal;
+use tidegate_client::Session;
+use tidegate_client::proto::{Collection, Consistency, ListCollectionsRequest, ReadOptions};
+
+use super::*;
+
+const DIMENSION: usize = 8;
+/// With this many rows of [`LARGE_TEXT_BYTES`], a backup exceeds all buffers between a node and a pipe.
+const LARGE_ROW_COUNT: u32 = 500;
+const LARGE_TEXT_BYTES: usize = 60_000;
+/// Exceeds the first part of an upload, and is less than half of a large backup.
+const PROXIED_BYTES: u64 = 12 << 20;
+
+async fn write_rows(
+    session: &Session,
+    name: &str,
+    ids: std::ops::Range<u32>,
+    value: f32,
+    text_bytes: usize,
+) {
+    session
+        .create_collection(name, DIMENSION as u32, Metric::L2)
+        .await
+        .unwrap();
+    let create_row = |id: u32| Upsert {
+        id: id.to_string(),
+        vector: vec![value; DIMENSION],
+        attributes: json!({"text": "x".repeat(text_bytes)}).to_string(),
+    };
+    let rows = Vec::from_iter(ids.map(create_row));
+    // A write of large rows spans several messages of a dump.
+    for rows in rows.chunks((3 << 20) / text_bytes.max(1000)) {
+        session.upsert(name, rows.to_vec()).await.unwrap();
+    }
+}
+
+async fn delete_rows(session: &Session, name: &str, ids: std::ops::Range<u32>) {
+    session
+        .delete(name, ids.map(|id| id.to_string()).collect())
+        .await
+        .unwrap();
+}
+
+async fn read_state(server: &Server<'_>) -> Vec<(Collection, BTreeSet<String>)> {
+    let options = Some(ReadOptions {
+        consistency: Consistency::Strong.into(),
+        timeout_ms: Some(60_000),
+        ..ReadOptions::default()
+    });
+    let session = connect(&server.url, Default::default()).await;
+    let collections = session
+        .read(ListCollectionsRequest { options })
+        .await
+        .unwrap()
+        .collections;
+    let add_rows = |collection: Collection| {
+        let lines = server.export_lines(&collection.name);
+        (collection, lines)
+    };
+    collections.into_iter().map(add_rows).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn increments_restore_every_kind_of_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = [(); 2].map(|()| Server::start(directory.path()));
+    let session = connect(&source.url, Default::default()).await;
+    for name in ["dropped", "emptied", "recreated", "replaced"] {
+        write_rows(&session, name, 0..10, 1.0, 10).await;
+    }
+    // The scan of a restore takes several pages.
+    write_rows(&session, "notes", 0..12_000, 1.0, 200).await;
+    session.set_alias("current", "dropped").await.unwrap();
+    source.run("backup full");
+
+    write_rows(&session, "notes", 11_990..12_010, 2.0, 10).await;
+    delete_rows(&session, "notes", 0..100).await;
+    delete_rows(&session, "emptied", 0..10).await;
+    delete_rows(&session, "replaced", 0..5).await;
+    session.set_alias("current", "notes").await.unwrap();
+    session.delete_collection("dropped").await.unwrap();
+    source.run("backup first --base full");
+
+    write_rows(&session, "notes", 0..1, 3.0, 10).await;
+    delete_rows(&session, "notes", 12_000..12_005).await;
+    session.delete_collection("recreated").await.unwrap();
+    session
+        .create_collection("recreated", 3, Metric::Dot)
+        .await
+        .unwrap();
+    session
+        .set_text_attributes("notes", vec!["text".into()])
+        .await
+        .unwrap();
+    source.run("restore full --replace --collection replaced");
+    source.run("backup second --base first");
+    let get_size = |name: &str| directory.path().join(name).metadata().unwrap().len();
+    assert!(get_size("second") < get_size("full") / 20);
+
+    target.run("backup other");
+    target.run("backup foreign --base other");
+    target.expect_failure("backup refused --base full", "start a full backup");
+    source.expect_failure("backup full --base full --overwrite", "is also --base");
+    let mut bytes = fs::read(directory.path().join("second")).unwrap();
+    *bytes.iter_mut().nth_back(100).unwrap() ^= 1;
+    fs::write(directory.path().join("damaged"), bytes).unwrap();
+    for (names, expected) in [
+        ("first", "is an increment"),
+        ("full second", "an increment is missing"),
+        ("full first first", "an increment is missing"),
+        ("full foreign", "another cluster"),
+        ("full full", "is a full backup"),
+        ("full first damaged", "is corrupt"),
+        ("full first absent", "cannot open"),
+    ] {
+        target.expect_failure(&format!("restore {names}"), expected);
+    }
+    assert!(read_state(&target).await.is_empty());
+    target.run("restore full first second");
+    assert!(read_state(&target).await == read_state(&source).await);
+}
+
+/// Changes rows that an interrupted backup has saved, and others that it has not.
+async fn change_large_rows(session: &Session) {
+    for start in [0, LARGE_ROW_COUNT - 10] {
+        delete_rows(session, "notes", start..start + 5).await;
+        write_rows(session, "notes", start + 5..start + 10, 2.0, 10).await;
+    }
+    session.delete_collection("dropped").await.unwrap();
+    write_rows(session, "added", 0..10, 1.0, 10).await;
+}
+
+async fn start_large_source(directory: &Path) -> Server<'_> {
+    let source = Server::start(directory);
+    let session = connect(&source.url, Default::default()).await;
+    write_rows(&session, "dropped", 0..10, 1.0, 10).await;
+    write_rows(&session, "notes", 0..LARGE_ROW_COUNT, 1.0, LARGE_TEXT_BYTES).await;
+    source
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_piped_backup_continues_after_its_node_was_killed() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut source = start_large_source(directory.path()).await;
+    let mut backup = source
+        .create_command("backup -")
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let (mut pipe, mut bytes) = (backup.stdout.take().unwrap(), vec![0; 2 << 20]);
+    pipe.read_exact(&mut bytes).unwrap();
+
+    source._process.stop(Signal::KILL);
+    let port = source.url.rsplit(':').next().unwrap();
+    let mut serve = create_command(&format!(
+        "serve --listen 127.0.0.1:{port} --data-dir data-{port}"
+    ));
+    source._process = Process::spawn(serve.current_dir(directory.path()));
+    wait_until_ready(&source.url);
+    change_large_rows(&connect(&source.url, Default::default()).await).await;
+    pipe.read_to_end(&mut bytes).unwrap();
+    assert!(backup.wait().unwrap().success());
+    assert!(bytes.len() < LARGE_ROW_COUNT as usize * LARGE_TEXT_BYTES * 9 / 8);
+
+    fs::write(directory.path().join("resumed"), bytes).unwrap();
+    let target = Server::start(directory.path());
+    target.run("restore resumed");
+    assert!(read_state(&target).await == read_state(&source).await);
+}
+
+/// Returns the URL of a proxy for `url` that passes only [`PROXIED_BYTES`] of each connection's responses.
+fn start_stalling_proxy(url: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (proxy_url, address) = (
+        format!("http://{}", listener.local_addr().unwrap()),
+        url.replace("http://", ""),
+    );
+    let forward = move |mut client: &TcpStream, address: &str| {
+        let mut node = &TcpStream::connect(address)?;
+        thread::scope(|scope| {
+            scope.spawn(move || io::copy(&mut node.take(PROXIED_BYTES), &mut client));
+            // The copy ends with an error if the client is killed.
+            let _ = io::copy(&mut client, &mut node);
+            node.shutdown(Shutdown::Both)
+        })
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let address = address.clone();
+            thread::spawn(move || forward(&client, &address));
+        }
+    });
+    proxy_url
+}
+
+/// Kills a backup to `prefix`, continues it, adds an increment and restores both.
+async fn check_killed_backup(directory: &Path, prefix: &str, environment: &[(&str, &str)]) {
+    let source = start_large_source(directory).await;
+    let create_transfer = |url: &str, arguments: &str| {
+        let mut command =
+            create_command(&format!("{} --url {url}", arguments.replace('@', prefix)));
+        command
+            .env_clear()
+            .envs(environment.iter().copied())
+            .current_dir(directory);
+        command
+    };
+    let is_present = |name: &str| {
+        let output = create_transfer(&source.url, &format!("restore @{name} --dry-run")).output();
+        let message = String::from_utf8(output.unwrap().stderr).unwrap();
+        message.is_empty() || message.contains("is corrupt")
+    };
+    let proxy_url = start_stalling_proxy(&source.url);
+    let mut backup = Process::spawn(&mut create_transfer(&proxy_url, "backup @full --resume"));
+    wait_until(|| is_present("full.resume"));
+    backup.stop(Signal::KILL);
+    assert!(!is_present("full"));
+
+    let session = connect(&source.url, Default::default()).await;
+    change_large_rows(&session).await;
+    let output = create_transfer(&source.url, "backup @full --resume")
+        .output()
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && message.contains("continuing after"),
+        "{message}"
+    );
+    assert!(!is_present("full.resume"));
+    expect_failure(
+        &mut create_transfer(&source.url, "backup @full"),
+        "--overwrite",
+    );
+    // The first segment of the base lacks this collection.
+    delete_rows(&session, "added", 0..5).await;
+    expect_success(&mut create_transfer(
+        &source.url,
+        "backup @increment --base @full",
+    ));
+
+    let target = Server::start(directory);
+    expect_failure(
+        &mut create_transfer(&target.url, "restore @full @absent"),
+        "cannot open",
+    );
+    expect_success(&mut create_transfer(
+        &target.url,
+        "restore @full @increment",
+    ));
+    assert!(read_state(&target).await == read_state(&source).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_killed_backup_to_a_file_continues() {
+    check_killed_backup(tempfile::tempdir().unwrap().path(), "./", &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs SeaweedFS's `weed` on PATH; .ci/run installs it"]
+async fn a_killed_backup_to_s3_continues() {
+    const KEY_ID: &str = "key-id-for-the-tests";
+    const SECRET: &str = "secret-for-the-tests";
+    let (directory, first_port) = (tempfile::tempdir().unwrap(), find_free_ports(8));
+    let credentials = [
+        ("AWS_ACCESS_KEY_ID", KEY_ID),
+        ("AWS_SECRET_ACCESS_KEY", SECRET),
+    ];
+    let mut weed = Command::new("weed");
+    weed.current_dir(directory.path()).envs(credentials).args(
+        "server -s3 -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
+         -master.volumeSizeLimitMB=256 -volume.max=32 -volume.minFreeSpace=0 -s3.port.iceberg=0 \
+         -s3.localSocket=s3.sock -filer.localSocket=filer.sock"
+            .split(' '),
+    );
+    for (port, service) in (first_port..)
+        .step_by(2)
+        .zip(["s3", "filer", "master", "volume"])
+    {
+        weed.arg(format!("-{service}.port={port}"));
+        weed.arg(format!("-{service}.port.grpc={}", port + 1));
+    }
+    let mut weed = Process::spawn(&mut weed);
+    wait_until(|| TcpStream::connect(("127.0.0.1", first_port)).is_ok());
+
+    // The server creates the bucket at the first write.
+    let endpoint = format!("http://127.0.0.1:{first_port}");
+    let environment = [
+        credentials[0],
+        credentials[1],
+        ("AWS_ENDPOINT_URL", &endpoint),
+    ];
+    check_killed_backup(directory.path(), "s3://backups/daily/", &environment).await;
+    // A graceful shutdown takes 10 s.
+    weed.stop(Signal::KILL);
+}

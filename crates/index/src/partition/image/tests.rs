@@ -1,0 +1,187 @@
+use std::collections::BTreeSet;
+
+use tidegate_core::Metric;
+use tidegate_store::Slot;
+
+use crate::conformance::fixture::{Fixture, Vectors, generate_data};
+use crate::conformance::{MemoryImage, list_slots};
+use crate::partition::PartitionIndex;
+use crate::partition::writer::Generation;
+use crate::vector_index::{UpdateContext, VectorIndex};
+
+const ROW_COUNT: u32 = 8_000;
+
+/// Returns the slot, the centroid and the words of each entry, also for rows that share them.
+fn list_entries(index: &PartitionIndex) -> BTreeSet<(Slot, Vec<u32>, Vec<u32>)> {
+    let Generation { tree, state, .. } = &*index.generation.lock();
+    let (layer, mut entries) = (&tree.layers[0], BTreeSet::new());
+    for slot in state.slots.iter() {
+        let owner = tree.copy_sets.get_owner(state.copies.get_item(slot.0));
+        for location in state.layers[0].iter_locations(owner.unwrap()) {
+            let (mut centroid, mut words) = (vec![0.0; tree.get_dimension()], Vec::new());
+            layer.get_centroid(location.get_list()).read(&mut centroid);
+            layer.read_entry(layer.locate_entry(location), &mut words);
+            entries.insert((slot, bytemuck::cast_vec(centroid), words));
+        }
+    }
+    entries
+}
+
+/// Grows an index, with removals and copies, and saves it after each step.
+fn save_growing_index() -> (Fixture<PartitionIndex>, MemoryImage, Vec<Slot>) {
+    let (mut rows, queries) = generate_data(32, ROW_COUNT as usize, |_, _| {});
+    rows.iter_mut()
+        .skip(199)
+        .step_by(100)
+        .for_each(|row| row.clone_from(&queries[0]));
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    let (mut image, mut slot_map) = (MemoryImage::default(), list_slots(0..ROW_COUNT));
+    for slots in slot_map.chunks_mut(500) {
+        fixture.insert(slots);
+        image.save_changes(&fixture.index, slots);
+        fixture.remove(&slots[..100]);
+        slots[..100].fill(Slot::NONE);
+    }
+    image.save_changes(&fixture.index, &[]);
+    (fixture, image, slot_map)
+}
+
+#[test]
+fn appended_saves_restore_every_entry_without_reading_a_vector() {
+    let (mut fixture, image, slot_map) = save_growing_index();
+    let expected = list_entries(&fixture.index);
+    fixture.index = PartitionIndex::new(32, Metric::Cosine);
+    let slots = image.load_index(&fixture.index, &slot_map, &Vectors(Vec::new()));
+    assert!(slots.unwrap().iter().eq(fixture.visible.iter()));
+    assert!(list_entries(&fixture.index) == expected);
+    fixture.assert_structure();
+}
+
+#[test]
+fn journaled_entries_follow_the_saved_ones_of_their_list() {
+    const BASE_ROW_COUNT: u32 = ROW_COUNT - 200;
+    let (rows, _) = generate_data(32, ROW_COUNT as usize, |_, _| {});
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    let (mut image, slot_map) = (MemoryImage::default(), list_slots(0..ROW_COUNT));
+    for slots in slot_map.chunks(BASE_ROW_COUNT as usize) {
+        fixture.insert(slots);
+        image.save_changes(&fixture.index, slots);
+    }
+    let loaded = PartitionIndex::new(32, Metric::Cosine);
+    image
+        .load_index(&loaded, &slot_map, &fixture.vectors)
+        .unwrap();
+    let Generation { tree, state, .. } = &*loaded.generation.lock();
+    let (layer, lists) = (&tree.layers[0], &state.layers[0].live_lists);
+    let starts_with_new_row =
+        |&list: &u32| layer.get_item(layer.get_summary(list).get_entry(0)) >= BASE_ROW_COUNT;
+    // A list that training has replaced since the base can start with any row.
+    let count = lists.iter().filter(starts_with_new_row).count();
+    assert!(count <= lists.count_slots() / 10, "{count} lists");
+}
+
+#[test]
+fn a_load_makes_no_training_due() {
+    let (fixture, image, slot_map) = save_growing_index();
+    let loaded = PartitionIndex::new(32, Metric::Cosine);
+    image
+        .load_index(&loaded, &slot_map, &fixture.vectors)
+        .unwrap();
+    assert!(!loaded.train(UpdateContext {
+        vectors: &fixture.vectors,
+        thread_pool: None,
+    }));
+}
+
+#[test]
+fn a_save_after_a_load_writes_only_the_new_rows() {
+    let (mut fixture, mut image, mut slot_map) = save_growing_index();
+    fixture.index = PartitionIndex::new(32, Metric::Cosine);
+    image
+        .load_index(&fixture.index, &slot_map, &fixture.vectors)
+        .unwrap();
+    let part_count = image.parts.len();
+    // A new row in a reused slot gets another identity.
+    image
+        .parts
+        .iter_mut()
+        .flat_map(|part| &mut part.slots)
+        .for_each(|slot| slot.0 = slot.0.max(1));
+    fixture.insert(&[Slot(0)]);
+    slot_map[0] = Slot(0);
+    image.save_changes(&fixture.index, &[Slot(0)]);
+    let [part] = &image.parts[part_count..] else {
+        panic!("expected one new part");
+    };
+    assert!(
+        part.slots.len() < ROW_COUNT as usize / 4,
+        "{} rows",
+        part.slots.len()
+    );
+
+    let loaded = PartitionIndex::new(32, Metric::Cosine);
+    image
+        .load_index(&loaded, &slot_map, &Vectors(Vec::new()))
+        .unwrap();
+    assert!(list_entries(&loaded) == list_entries(&fixture.index));
+}
+
+#[test]
+fn a_lost_part_loses_only_its_own_rows() {
+    let (mut fixture, mut image, slot_map) = save_growing_index();
+    let live_slots = fixture.visible.clone();
+    for index in 0..image.parts.len() {
+        let part = image.parts.remove(index);
+        fixture.index = PartitionIndex::new(32, Metric::Cosine);
+        fixture.visible = image
+            .load_index(&fixture.index, &slot_map, &fixture.vectors)
+            .unwrap();
+        fixture.assert_structure();
+        let mut lost_slots = live_slots.clone();
+        lost_slots.subtract(&fixture.visible);
+        // The entries that were journaled for the part's lists are lost with them.
+        assert!(lost_slots.count_slots() <= 2 * part.slots.len());
+        image.parts.insert(index, part);
+    }
+}
+
+#[test]
+fn saves_and_purges_leave_no_entry_of_an_expired_row() {
+    let (rows, _) = generate_data(32, ROW_COUNT as usize, |_, _| {});
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    let (mut image, mut slot_map) = (MemoryImage::default(), list_slots(0..ROW_COUNT));
+    image.expired_slots = slot_map.iter().copied().step_by(6).collect();
+    // The second save journals its rows.
+    for slots in slot_map.chunks(7_000) {
+        fixture.insert(slots);
+        image.save_changes(&fixture.index, slots);
+    }
+    let (expired, expected): (BTreeSet<_>, BTreeSet<_>) = list_entries(&fixture.index)
+        .into_iter()
+        .partition(|entry| entry.0.0 % 3 == 0);
+    let expired_entries = BTreeSet::from_iter(expired.iter().map(|entry| &entry.2[..]));
+    for part in &mut image.parts {
+        // A purge erases the other half of the rows.
+        for slot in part.slots.iter_mut().filter(|slot| slot.0 % 6 == 3) {
+            *slot = Slot::NONE;
+        }
+        *part = PartitionIndex::erase_rows(std::mem::take(part)).unwrap();
+        part.slots
+            .iter_mut()
+            .filter(|slot| **slot == Slot::NONE)
+            .for_each(|slot| *slot = Slot(0));
+        let words = bytemuck::pod_collect_to_vec::<u8, u32>(&part.arrays[4]);
+        let mut entries = words.chunks_exact(expired.first().unwrap().2.len());
+        assert!(!entries.any(|entry| expired_entries.contains(entry)));
+    }
+
+    slot_map
+        .iter_mut()
+        .step_by(3)
+        .for_each(|slot| *slot = Slot::NONE);
+    let loaded = PartitionIndex::new(32, Metric::Cosine);
+    image
+        .load_index(&loaded, &slot_map, &Vectors(Vec::new()))
+        .unwrap();
+    assert!(list_entries(&loaded) == expected);
+}

@@ -1,0 +1,51 @@
+//! Runs the rounds of a [grouped search](crate::grouping) on one view.
+
+use tidegate_core::Result;
+use tidegate_core::preemption::yield_thread;
+use tidegate_store::{Slot, TableView};
+
+use super::SearchQuery;
+use super::view::Ranking;
+use crate::collector::Ranked;
+use crate::grouping::{GroupedSearch, add_group_filter};
+
+/// Answers `query` with `rank_rows`, which answers searches without `grouping`. `best_rows` replace the
+/// rounds that find the groups.
+pub(super) fn rank_groups(
+    query: &SearchQuery<'_>,
+    table: TableView<'_>,
+    mut best_rows: Option<Ranking>,
+    mut rank_rows: impl FnMut(&SearchQuery<'_>) -> Result<Ranking>,
+) -> Result<Ranking> {
+    let Some(grouping) = query.grouping else {
+        return best_rows.map_or_else(|| rank_rows(query), Ok);
+    };
+    let (mut search, mut round) = GroupedSearch::start(query, grouping);
+    if best_rows.is_some() {
+        search.skip_discovery();
+    }
+    loop {
+        let hits = match best_rows.take() {
+            Some(hits) => hits,
+            None => {
+                let filter = add_group_filter(query.filter, &round.group_filter)?;
+                rank_rows(&SearchQuery {
+                    k: round.k,
+                    filter: filter.as_ref(),
+                    grouping: None,
+                    ..*query
+                })?
+            }
+        };
+        hits.iter().for_each(|hit| table.prefetch_row(hit.item));
+        let add_values = |hit: Ranked<Slot, Slot>| {
+            let row = table.get_row(hit.item).expect("a hit is visible");
+            (hit, row.attributes.list_group_values(grouping.attribute))
+        };
+        match search.finish_round(hits.into_iter().map(add_values).collect()) {
+            Some(next) => round = next,
+            None => return Ok(search.into_hits().collect()),
+        }
+        yield_thread()?;
+    }
+}

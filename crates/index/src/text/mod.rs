@@ -1,0 +1,226 @@
+//! Connects a [`TextIndex`] to the pipeline.
+//!
+//! The strings of all `text_attributes` of a row form one document, whose key is the row's slot. Each
+//! part of the [image](crate::image) is a segment. Its header has the attribute names and the hash seed.
+
+mod tail;
+
+use std::borrow::Cow;
+use std::io;
+use std::sync::Arc;
+
+use rayon::ThreadPool;
+use rayon::prelude::*;
+use tidegate_core::Timestamp;
+use tidegate_core::preemption::{Cancelled, yield_thread};
+use tidegate_filter::json::JsonText;
+use tidegate_filter::path::find_values;
+use tidegate_scheduler::yield_cpu;
+use tidegate_store::{Collection, Slot, TableView};
+use tidegate_text::{Document, Segment, TermSet, TextIndex, TextReader};
+
+use self::tail::TailCache;
+use crate::checkpoint::parts::{ImageReader, ImageWriter};
+use crate::context::EngineContext;
+use crate::image::{ImageSink, Part, group_by_size, load_parts};
+use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
+use crate::slot_set::SlotSet;
+
+/// Searches visit every row of the tail, so rows leave it in small batches.
+const MIN_BATCH_ROWS: usize = 128;
+/// The rows that one thread inverts into a segment. Their postings fit its cache.
+const CHUNK_ROWS: usize = 1_024;
+
+pub(crate) struct ManagedTextIndex {
+    pub index: TextIndex,
+    pub attribute_names: Vec<String>,
+    tail_cache: TailCache,
+    context: Arc<EngineContext>,
+}
+
+impl ManagedTextIndex {
+    pub fn new(context: &Arc<EngineContext>, collection: &Collection) -> Self {
+        Self {
+            index: TextIndex::new(context.options.max_merge_bytes),
+            attribute_names: collection.text_attributes.clone(),
+            tail_cache: TailCache::default(),
+            context: Arc::clone(context),
+        }
+    }
+
+    pub fn tokenize_row(&self, attributes: &str) -> Document {
+        let (attributes, mut strings) = (JsonText::new(attributes), Vec::new());
+        for name in &self.attribute_names {
+            for value in find_values(attributes, name) {
+                let elements = value.iter_elements().into_iter().flatten();
+                strings.extend(elements.chain([value]).filter_map(JsonText::to_string));
+            }
+        }
+        Document::new(self.index.get_hash_seed(), strings)
+    }
+}
+
+impl TrackedIndex<ManagedTextIndex> {
+    /// Returns a reader that has every visible row of `table`, which the index must cover.
+    pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
+        let ManagedTextIndex {
+            index, tail_cache, ..
+        } = &self.structure;
+        let slots = self.backlog.copy_tail(table.get_timestamp());
+        let rows = Vec::from_iter(table.read_rows(slots.into_iter()));
+        let mut tail = Vec::with_capacity(rows.len());
+        for ((slot, row), cached) in rows.iter().zip(tail_cache.find_documents(&rows)) {
+            let document = match cached {
+                Some(document) => document,
+                None => {
+                    let attributes = row.attributes.read();
+                    let document = Arc::new(self.structure.tokenize_row(&attributes));
+                    // A read from a file gives zeros if this request is about to be discarded.
+                    if matches!(attributes, Cow::Borrowed(_)) {
+                        tail_cache.insert_document(
+                            *slot,
+                            row.commit_timestamp,
+                            Arc::clone(&document),
+                        );
+                    }
+                    yield_thread()?;
+                    document
+                }
+            };
+            tail.push((slot.0, document));
+        }
+        Ok(index.open_reader(tail))
+    }
+
+    /// Returns a superset of the rows at `watermark` whose attribute `name` has all `terms`, or
+    /// `None` if the index cannot tell, or would have to test over `max_count` rows.
+    pub fn select_slots(
+        &self,
+        watermark: Timestamp,
+        name: &str,
+        terms: &TermSet,
+        max_count: usize,
+    ) -> Option<Vec<Slot>> {
+        let floor = self.backlog.get_floor();
+        let is_indexed = self
+            .structure
+            .attribute_names
+            .iter()
+            .any(|other| other == name);
+        if !is_indexed || floor == Timestamp::MAX || watermark < floor {
+            return None;
+        }
+        let mut slots = self.backlog.copy_tail(watermark);
+        let reader = self.structure.index.open_reader(Vec::new());
+        (reader.get_max_match_count(terms) <= max_count).then(|| {
+            slots.extend_from_slice(Slot::from_numbers(&reader.find_matches(terms)));
+            slots
+        })
+    }
+}
+
+impl DerivedIndex for ManagedTextIndex {
+    fn get_name(&self) -> &'static str {
+        "text"
+    }
+
+    fn load(&self, image: &ImageReader<'_>, thread_pool: &ThreadPool) -> io::Result<SlotSet> {
+        let (names, hash_seed): (Vec<String>, u64) =
+            postcard::from_bytes(&image.header.index_state).map_err(io::Error::other)?;
+        if names != self.attribute_names {
+            // The image is that of an index which a change of `text_attributes` has dropped.
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        self.index.set_hash_seed(hash_seed);
+        let decode =
+            |_, part: Part| Segment::from_arrays(bytemuck::cast_vec(part.slots), part.arrays);
+        let mut slots = SlotSet::default();
+        load_parts(image, thread_pool, decode, |segments| {
+            for mut segment in segments {
+                segment.retain_keys(|key| Slot(key) != Slot::NONE && slots.insert(Slot(key)));
+                self.index.insert(segment);
+            }
+        });
+        self.context
+            .request_compaction(image.table.get_collection().id);
+        Ok(slots)
+    }
+
+    fn save(&self, image: &mut ImageWriter<'_>) -> io::Result<()> {
+        let segments = match image.get_unsaved_slots() {
+            Some(slots) => self
+                .index
+                .find_segments(&Vec::from_iter(slots.iter().map(u32::from))),
+            None => self.index.list_segments(),
+        };
+        for group in group_by_size(&segments, |segment| segment.get_memory_bytes()) {
+            let unsaved_slots = image.get_unsaved_slots();
+            let is_included = |key| {
+                unsaved_slots.is_none_or(|slots| slots.contains(Slot(key)))
+                    && image.is_live(Slot(key))
+            };
+            let segment = Segment::extract(group, is_included, yield_cpu);
+            image.write_part(
+                Slot::from_numbers(segment.get_keys()),
+                &segment.get_arrays(),
+            )?;
+        }
+        let state = (&self.attribute_names, self.index.get_hash_seed());
+        image.header.index_state =
+            postcard::to_extend(&state, Vec::new()).map_err(io::Error::other)?;
+        Ok(())
+    }
+
+    fn erase_rows(&self, part: Part) -> Option<Part> {
+        let old = Segment::from_arrays(bytemuck::cast_vec(part.slots), part.arrays)?;
+        let new = Segment::extract(&[Arc::new(old)], |key| Slot(key) != Slot::NONE, yield_cpu);
+        Some(Part {
+            slots: Slot::from_numbers(new.get_keys()).to_vec(),
+            arrays: new.get_arrays().map(<[u8]>::to_vec).into(),
+        })
+    }
+
+    fn insert(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
+        let insert_chunk = |slots: &[Slot]| {
+            let rows = Vec::from_iter(table.read_rows_with_attributes(slots.iter().copied()));
+            let documents = rows.iter().zip(self.tail_cache.find_documents(&rows)).map(
+                |((slot, row), cached)| {
+                    let tokenize = || Arc::new(self.tokenize_row(&row.attributes.read()));
+                    (slot.0, cached.unwrap_or_else(tokenize))
+                },
+            );
+            self.index
+                .insert(Segment::build(&Vec::from_iter(documents)));
+            if let Some((_, last_row)) = rows.last() {
+                self.tail_cache.evict_documents(last_row.commit_timestamp);
+            }
+        };
+        match thread_pool {
+            Some(pool) => pool.install(|| slots.par_chunks(CHUNK_ROWS).for_each(insert_chunk)),
+            None => slots.chunks(CHUNK_ROWS).for_each(insert_chunk),
+        }
+    }
+
+    fn accepts_partial_batches(&self) -> bool {
+        true
+    }
+
+    fn get_min_batch_rows(&self) -> usize {
+        MIN_BATCH_ROWS
+    }
+
+    fn remove(&self, slots: &[Slot], _table: TableView<'_>, _thread_pool: Option<&ThreadPool>) {
+        self.index.remove(slots.iter().map(|slot| slot.0));
+    }
+
+    fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
+        if self.index.is_compaction_due() {
+            self.context.request_compaction(table.get_collection().id);
+        }
+        false
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.index.get_memory_bytes()
+    }
+}

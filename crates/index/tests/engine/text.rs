@@ -1,0 +1,208 @@
+//! The text index, compared with a scan of the rows.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use tidegate_core::command::Operation;
+use tidegate_core::{IndexKind, Metric, RowKey};
+use tidegate_filter::Filter;
+use tidegate_index::{IndexSet, ReadTarget, ReadView, SearchQuery, TextQuery};
+
+use crate::fixture::*;
+
+/// The attributes of each live row.
+pub type Model = BTreeMap<u64, String>;
+
+pub fn set_text_attributes(fixture: &mut Fixture, names: &[&str]) {
+    let names = names.iter().map(|&name| name.to_owned()).collect();
+    fixture.apply(Operation::SetTextAttributes(names));
+}
+
+pub fn create_row(number: u64, attributes: String) -> TestRow {
+    TestRow {
+        attributes,
+        ..TestRow::new(number, generate_vector(number))
+    }
+}
+
+/// Upserts or deletes `row_count` random rows.
+pub fn change_rows(fixture: &mut Fixture, model: &mut Model, row_count: usize, rng: &mut StdRng) {
+    let numbers = (0..6_000).choose_multiple(rng, row_count);
+    let (deletes, upserted_numbers) = numbers.split_at(row_count / 5);
+    let upserts = Vec::from_iter(upserted_numbers.iter().map(|&number| {
+        let [first, second, third, fourth] = [(); 4].map(|()| 500_f32.powf(rng.random()) as u32);
+        let body = format!("W{first} w{second}\\nw{third} ORD-{number}");
+        let group = number % 10;
+        let attributes = format!(
+            r#"{{"body":"{body}","group":{group},"notes":[{{"text":["w{fourth}","w1"]}}]}}"#
+        );
+        model.insert(number, attributes.clone());
+        create_row(number, attributes)
+    }));
+    model.retain(|number, _| !deletes.contains(number));
+    fixture.write(&upserts, deletes);
+}
+
+fn list_matches(model: &Model, filter: &Filter) -> Vec<u64> {
+    let rows = model.iter().filter(|(_, row)| filter.matches(row));
+    rows.map(|(&number, _)| number).collect()
+}
+
+pub fn check_filters(view: &ReadView, model: &Model) {
+    for json in [
+        r#"{"body":{"$match":"w1"}}"#,
+        r#"{"body":{"$match":"w2 w3"}}"#,
+        r#"{"body":{"$match":"ord-77"}}"#,
+        r#"{"body":{"$match":"w9"},"group":3}"#,
+        r#"{"notes.text":{"$match":"w40"}}"#,
+        r#"{"notes.text":{"$match":"w1 w2"}}"#,
+        r#"{"body":{"$not":{"$match":"w1"}},"group":{"$lt":2}}"#,
+        r#"{"$or":[{"body":{"$match":"w90"}},{"group":4}]}"#,
+    ] {
+        let filter = Filter::parse(json).unwrap();
+        let expected = list_matches(model, &filter);
+        assert_eq!(view.count_rows(Some(&filter)), Ok(expected.len()), "{json}");
+        let vector = generate_vector(1);
+        let query = SearchQuery {
+            filter: Some(&filter),
+            ..build_query(&vector, 50)
+        };
+        let numbers = search_numbers(view, &query);
+        assert_eq!(numbers.len(), expected.len().min(50), "{json}");
+        assert!(numbers.iter().all(|number| expected.contains(number)));
+    }
+}
+
+/// Runs `check` on old and new views while rows change, and after a restart.
+fn check_under_churn(open_view: impl Fn(&Fixture) -> ReadView, check: impl Fn(&ReadView, &Model)) {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+    let (mut model, rng) = (Model::new(), &mut StdRng::seed_from_u64(1));
+    change_rows(&mut fixture, &mut model, 4_000, rng);
+    set_text_attributes(&mut fixture, &["body", "notes.text"]);
+    for round in 0..12 {
+        let (old_view, old_model) = (open_view(&fixture), model.clone());
+        if round == 6 {
+            set_text_attributes(&mut fixture, &["notes.text", "body"]);
+        }
+        for row_count in [1_500, 200, 7] {
+            change_rows(&mut fixture, &mut model, row_count, rng);
+        }
+        check(&open_view(&fixture), &model);
+        check(&old_view, &old_model);
+    }
+    check(&open_view(&Fixture::open(fixture.close())), &model);
+}
+
+#[test]
+fn match_filters_select_the_rows_of_their_watermark() {
+    check_under_churn(Fixture::open_view, check_filters);
+}
+
+#[test]
+fn a_new_text_index_delays_no_other_read_and_then_makes_match_cheap() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+    let mut model = Model::new();
+    change_rows(
+        &mut fixture,
+        &mut model,
+        5_000,
+        &mut StdRng::seed_from_u64(2),
+    );
+    fixture.wait_until_indexed();
+    let (vector, filter) = (
+        generate_vector(1),
+        Filter::parse(r#"{"body":{"$match":"ORD-77"}}"#).unwrap(),
+    );
+    let query = SearchQuery {
+        filter: Some(&filter),
+        ..build_query(&vector, 10)
+    };
+    let inserted_rows = fixture.engine.get_status().inserted_rows;
+
+    fixture.engine.set_paused(true);
+    set_text_attributes(&mut fixture, &["body"]);
+    assert!(fixture.engine.is_ready());
+    assert!(fixture.open_view().is_bulk(&query));
+    check_filters(&fixture.open_view(), &model);
+
+    fixture.engine.set_paused(false);
+    wait_until("the text index serves", || {
+        (!fixture.open_view().is_bulk(&query)).then_some(())
+    });
+    assert_eq!(fixture.engine.get_status().inserted_rows, inserted_rows);
+}
+
+fn open_text_view(fixture: &Fixture) -> ReadView {
+    let target = ReadTarget::Search {
+        collection: COLLECTION,
+        indexes: IndexSet::for_text_search(true),
+    };
+    let minimum = fixture.store.get_applied_timestamp();
+    wait_until("the text index covers all writes", || {
+        fixture.engine.open_view(target, minimum).ok()
+    })
+}
+
+fn check_text_searches(view: &ReadView, model: &Model) {
+    for (words, other_condition) in [
+        ("w300 77", "{}"),
+        ("w2 w40", r#"{"group":3}"#),
+        ("w1", r#"{"body":{"$match":"ORD-78"}}"#),
+    ] {
+        let conditions = words.split(' ').flat_map(|word| {
+            ["body", "notes.text"].map(|name| format!(r#"{{"{name}":{{"$match":"{word}"}}}}"#))
+        });
+        let conditions = Vec::from_iter(conditions).join(",");
+        let json = format!(r#"{{"$or":[{conditions}],"$and":[{other_condition}]}}"#);
+        let (text, filter) = (
+            TextQuery::parse(words, None).unwrap(),
+            Filter::parse(other_condition).unwrap(),
+        );
+        let query = SearchQuery {
+            text: Some(&text),
+            filter: Some(&filter),
+            ..build_query(&[], 1_000)
+        };
+        let mut numbers = search_numbers(view, &query);
+        numbers.sort_unstable();
+        assert_eq!(
+            numbers,
+            list_matches(model, &Filter::parse(&json).unwrap()),
+            "{json}"
+        );
+    }
+}
+
+#[test]
+fn text_searches_return_the_rows_of_their_watermark() {
+    check_under_churn(open_text_view, check_text_searches);
+}
+
+#[test]
+fn own_rows_win_ties_in_the_tail_and_in_the_index() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+    set_text_attributes(&mut fixture, &["body"]);
+    drop(open_text_view(&fixture));
+    fixture.engine.set_paused(true);
+    let rows = (0..1_000).map(|number| create_row(number, r#"{"body":"refund"}"#.to_owned()));
+    fixture.load(&Vec::from_iter(rows));
+    let (text, own_rows) = (
+        TextQuery::parse("refund", None).unwrap(),
+        ["500", "999"].map(RowKey::from_id),
+    );
+    let query = SearchQuery {
+        text: Some(&text),
+        own_rows: &own_rows,
+        ..build_query(&[], 2)
+    };
+    assert_eq!(
+        search_numbers(&open_text_view(&fixture), &query),
+        [500, 999]
+    );
+    fixture.engine.set_paused(false);
+    fixture.wait_until_indexed();
+    assert_eq!(
+        search_numbers(&open_text_view(&fixture), &query),
+        [500, 999]
+    );
+}

@@ -1,0 +1,221 @@
+//! Keeps a delayed write without a `request_id` from undoing the writes that overtook it.
+//!
+//! Its caller may have retried it on another node, and then deleted its row. Such a write therefore
+//! carries the [`LogTime`] of its arrival, and the leader refuses it if the log changed one of
+//! its rows well after that position. Only faults count as a delay: the start or a stall of a node, an outage in
+//! which it has no contact with a leader, and slow transit.
+//!
+//! All times are on boot clocks, which cannot jump. Where the leader knows only a bound, it takes the
+//! earliest position of the write and the latest time of the change.
+//! See `journal/decisions/log/delayed-writes.md`.
+
+mod clock;
+mod history;
+mod receipts;
+mod refusal;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tidegate_core::ClusterVersion;
+
+pub use self::clock::{ArrivalClock, MIN_STALL_DURATION};
+pub(crate) use self::history::{ChangedKeys, WriteHistory};
+pub(crate) use self::receipts::ReceiptTimes;
+pub(crate) use self::refusal::Refusals;
+use crate::config::ReplicaId;
+use crate::consensus::{Consensus, HEARTBEAT_INTERVAL};
+use crate::context::Context;
+use crate::health::get_sustained_health;
+use crate::host::{get_simulator, read_boot_time, sleep_until_next_period};
+use crate::transport::{Lane, Request, Response};
+
+/// A change within this time after a write's position is concurrent with it.
+const MAX_DELAY_MS: i64 = 200;
+
+/// A point in time, on the boot clock of a present or former leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogTime {
+    /// Identifies that clock.
+    pub clock_id: u64,
+    /// Its reading.
+    pub time_ms: i64,
+    /// Whether a fault has delayed a write from here, so that no later wait moves its position.
+    pub is_fault_start: bool,
+}
+
+impl LogTime {
+    /// The present, on a node that no leader has answered yet. Its receiver counts `time_ms` from the receipt.
+    const UNANCHORED: Self = Self::new(0, 0);
+
+    /// Returns whether `time_ms` is the reading of a leader's clock.
+    pub fn is_anchored(&self) -> bool {
+        self.clock_id != Self::UNANCHORED.clock_id
+    }
+
+    /// Returns the position at which the clock `clock_id` shows `time_ms`.
+    pub const fn new(clock_id: u64, time_ms: i64) -> Self {
+        Self {
+            clock_id,
+            time_ms,
+            is_fault_start: false,
+        }
+    }
+}
+
+/// The boot clock of a log node.
+pub(crate) struct LocalClock {
+    /// It outlasts the process, so the other nodes' anchors stay valid through a restart.
+    id: u64,
+    created_at: Duration,
+}
+
+impl LocalClock {
+    pub(crate) fn new(replica: ReplicaId) -> Self {
+        let mut hasher = DefaultHasher::new();
+        replica.hash(&mut hasher);
+        // A simulated clock never starts again, and a seed must determine every message.
+        if get_simulator().is_none() {
+            let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
+            let boot_id = boot_id.unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
+            (boot_id, std::fs::read("/proc/self/timens_offsets").ok()).hash(&mut hasher);
+        }
+        Self {
+            id: hasher.finish().max(1),
+            created_at: read_boot_time(),
+        }
+    }
+
+    /// Returns the position of `time`. A leader answers [`Request::FetchPosition`] with that of the present.
+    pub(crate) fn locate_time(&self, time: Duration) -> LogTime {
+        LogTime::new(self.id, to_millis(time))
+    }
+
+    /// Returns the local time after which a change has overtaken a write at `position`. That is
+    /// `i64::MIN` if the position precedes this process, or is on a clock that `arrivals` does not know.
+    pub(crate) fn compute_cutoff_ms(&self, arrivals: &ArrivalClock, position: LogTime) -> i64 {
+        let time_ms = match position.clock_id == self.id {
+            true => Some(position.time_ms),
+            false => arrivals.find_local_time_ms(position),
+        };
+        let start_time = arrivals.get_first_poll_time().unwrap_or(Duration::MAX);
+        time_ms
+            .map(|time_ms| time_ms.saturating_add(MAX_DELAY_MS))
+            .filter(|&cutoff_ms| cutoff_ms >= to_millis(start_time.min(self.created_at)))
+            .unwrap_or(i64::MIN)
+    }
+}
+
+impl Context {
+    /// Returns whether the log has advanced so far beyond `position` that a write there is delayed.
+    pub(crate) fn is_delayed(&self, position: LogTime) -> bool {
+        let cutoff_ms = self.compute_cutoff_ms(position);
+        self.write_history.lock().is_delayed(cutoff_ms)
+    }
+
+    fn compute_cutoff_ms(&self, position: LogTime) -> i64 {
+        self.local_clock
+            .compute_cutoff_ms(&self.arrival_clock, position)
+    }
+}
+
+/// The positions of some commands of a batch, by ascending index.
+pub(crate) type CommandPositions = Vec<(usize, LogTime)>;
+
+/// When a write reached the cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    position: LogTime,
+    /// When this node took the write, on the boot clock.
+    waiting_since: Duration,
+}
+
+impl Arrival {
+    /// Continues the arrival of a write at `position`, which its sender determined.
+    pub fn from_position(position: LogTime, now: Duration) -> Self {
+        Self {
+            position,
+            waiting_since: now,
+        }
+    }
+}
+
+/// Relates this node's clock to the leader's.
+pub(crate) async fn renew_position(context: &Arc<Context>, leader: ReplicaId, timeout: Duration) {
+    let is_supported = leader == context.get_replica()
+        || context.required_version.get() >= ClusterVersion::V4
+        || context
+            .peer_builds
+            .lock()
+            .get(&leader)
+            .is_some_and(|build| build.max_cluster_version >= ClusterVersion::V4.to_number());
+    let sent_at = read_boot_time();
+    if is_supported
+        && let Ok(Response::Position(position)) = context
+            .call_leader(Lane::Control, Request::FetchPosition, timeout)
+            .await
+    {
+        context
+            .arrival_clock
+            .record_position(position, sent_at, read_boot_time());
+    }
+}
+
+/// Records this node's contacts with a leader or, as the leader, with a quorum. It never returns.
+pub(crate) async fn monitor_outages(context: &Context, consensus: &Consensus) {
+    let metrics = consensus.raft.metrics();
+    loop {
+        let silence = {
+            let metrics = metrics.borrow_watched();
+            if !metrics.state.is_leader() {
+                metrics.last_leader_contact.map(|time| time.elapsed())
+            } else if metrics.membership_config.voter_ids().eq([metrics.id]) {
+                Some(Duration::ZERO)
+            } else {
+                metrics.last_quorum_acked.map(|time| time.elapsed())
+            }
+        };
+        let contact_time = read_boot_time().saturating_sub(silence.unwrap_or(Duration::MAX));
+        let round_trip = get_sustained_health(context).quorum_round_trip;
+        let interval = HEARTBEAT_INTERVAL + 2 * round_trip.unwrap_or_default();
+        context.arrival_clock.record_contact(contact_time, interval);
+        sleep_until_next_period(ArrivalClock::POLL_INTERVAL).await;
+    }
+}
+
+fn to_millis(duration: Duration) -> i64 {
+    duration.as_millis() as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cutoff_is_the_earliest_local_time_that_a_position_can_have() {
+        let clock = LocalClock {
+            id: 1,
+            created_at: Duration::from_secs(20),
+        };
+        let arrivals = ArrivalClock::default();
+        arrivals.record_poll(Duration::from_secs(10));
+        let [sent_at, now] = [30_000, 30_040].map(Duration::from_millis);
+        arrivals.record_position(LogTime::new(2, 500), sent_at, now);
+        arrivals.record_position(clock.locate_time(now), now, now);
+        for (clock_id, time_ms, expected_ms) in [
+            (1, 50_000, 50_200),
+            (2, 1_500, 31_200),
+            (3, 50_000, i64::MIN),
+            (1, 9_800, 10_000),
+            (1, 9_799, i64::MIN),
+        ] {
+            let position = LogTime::new(clock_id, time_ms);
+            let cutoff_ms = clock.compute_cutoff_ms(&arrivals, position);
+            assert_eq!(cutoff_ms, expected_ms, "{position:?}");
+        }
+    }
+}

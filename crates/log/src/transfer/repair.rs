@@ -1,0 +1,75 @@
+//! Fetches single row versions, for a store that has found them damaged on its disk.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use tidegate_core::{ClusterVersion, Timestamp};
+use tidegate_store::difference::{VersionId, find_live_version};
+use tidegate_store::{VersionContent, VersionSource};
+
+use super::DifferenceRequest;
+use super::receiver::fetch_bytes;
+use crate::ReplicatedLog;
+use crate::context::Context;
+use crate::transport::Peer;
+
+impl ReplicatedLog {
+    /// Returns a function that fetches a version from the peers. It blocks, so no network thread of
+    /// the log may call it. It fails below cluster version 4, and once the log has stopped.
+    pub fn create_version_source(&self) -> VersionSource {
+        let context = Arc::downgrade(&self.context);
+        Box::new(move |collection, row| {
+            let context = context.upgrade().ok_or(io::ErrorKind::Interrupted)?;
+            let (id, timestamp) = (row.id.to_owned(), row.commit_timestamp);
+            let (version, (sender, receiver)) =
+                (VersionId::from_row(collection, row), mpsc::channel());
+            let runtime = context.get_runtimes().network.clone();
+            runtime.spawn(async move {
+                sender.send(fetch_version(&context, version, &id, timestamp).await)
+            });
+            receiver.recv().map_err(|_| io::ErrorKind::Interrupted)?
+        })
+    }
+}
+
+/// Returns `version` of the row `id`, which was committed at `timestamp`, or else the oldest later
+/// version that a peer has.
+async fn fetch_version(
+    context: &Arc<Context>,
+    version: VersionId,
+    id: &str,
+    timestamp: Timestamp,
+) -> io::Result<VersionContent> {
+    // Just after a start, the view has no members, which must not look like a sole member.
+    let mut members = context.view.borrow().list_members();
+    let is_sole_member =
+        matches!(&members[..], [member] if member.replica == context.get_replica());
+    if is_sole_member || context.required_version.get() < ClusterVersion::V4 {
+        return Err(io::Error::other(
+            "the node has no peer at cluster version 4",
+        ));
+    }
+    members.retain(|member| member.replica != context.get_replica());
+    let mut responses = FuturesUnordered::from_iter(members.iter().map(|member| async move {
+        let request = DifferenceRequest::FetchLiveVersion(version);
+        let rows = fetch_bytes(&Peer::from_member(context, member), request).await?;
+        find_live_version(&rows, id).map_err(io::Error::other)
+    }));
+    let (mut later_versions, mut cause) = (Vec::new(), "the members are not known yet".to_owned());
+    while let Some(response) = responses.next().await {
+        match response {
+            Ok(Some((commit_timestamp, content))) if commit_timestamp == timestamp => {
+                return Ok(content);
+            }
+            Ok(later_version) => later_versions.push(later_version),
+            Err(error) => cause = format!("no peer can serve it: {error}"),
+        }
+    }
+    if later_versions.is_empty() {
+        return Err(io::Error::new(io::ErrorKind::NotConnected, cause));
+    }
+    let (_, content) = (later_versions.into_iter().flatten().min())
+        .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the peers have deleted it"))?;
+    Ok(content)
+}

@@ -1,0 +1,214 @@
+//! The gate of a sharded search. It yields no view, only what the shards' answer must satisfy.
+
+use std::time::Duration;
+
+use tidegate_core::{
+    ClusterIdentity, ClusterTerm, ClusterVersion, Result, RowKey, Timestamp, Watermark,
+};
+use tidegate_index::ReadTarget;
+use tidegate_proto::OnLag;
+use tidegate_shard::SketchTable;
+use tidegate_shard::coordinator::{Search, SearchBatch};
+use tokio::time::{Instant, sleep_until};
+
+use super::request::{ParsedRequest, SearchOperation};
+use super::{MAX_INLINE_SEARCHES, RETRY_AFTER_MS};
+use crate::Node;
+use crate::gate::{GateOutcome, GateSource, ReadRequirements};
+use crate::node::dispatch;
+use crate::reads::build_no_cluster_error;
+use crate::sharded::build_refusal;
+
+/// What the answer to an admitted search must satisfy.
+#[derive(Clone, Copy)]
+pub(super) struct Admission {
+    pub identity: ClusterIdentity,
+    /// The term of the local view, or 0 without one.
+    pub local_term: u32,
+    minimum: Timestamp,
+    newest: Timestamp,
+    pub cluster_version: ClusterVersion,
+}
+
+impl Admission {
+    /// Returns the term for the token of an answer whose subqueries have reported `subquery_term`.
+    pub fn get_term(self, subquery_term: u32) -> ClusterTerm {
+        self.identity.with_term(subquery_term.max(self.local_term))
+    }
+
+    /// Admits `request` with the meaning of the cluster version, or returns another node's answer.
+    pub async fn wait_for_gate<R: SearchOperation>(
+        node: &Node,
+        requirements: &ReadRequirements,
+        request: &mut ParsedRequest<R>,
+    ) -> Result<GateOutcome<Self, R::Response>> {
+        let forwarder = dispatch!(node, node => &node.reader.forwarder);
+        let forward = |timeout| forwarder.forward(request.message.clone(), timeout);
+        let outcome = match node {
+            Node::Log(node) => match node
+                .reader
+                .gate
+                .admit(requirements, ReadTarget::Catalog, forward)
+                .await?
+            {
+                GateOutcome::Local(_, admitted) => GateOutcome::Local((), admitted),
+                GateOutcome::Forwarded(response) => GateOutcome::Forwarded(response),
+            },
+            Node::Index(node) => node.reader.gate.admit(requirements, (), forward).await?,
+        };
+        let admitted = match outcome {
+            GateOutcome::Local((), admitted) => admitted,
+            GateOutcome::Forwarded(response) => return Ok(GateOutcome::Forwarded(response)),
+        };
+        let (version, _) = node.get_recorded_version();
+        if request.is_changed_by_upgrade(version) {
+            // The token may be that of a delete with the new meaning.
+            Box::pin(learn_version(node, requirements, admitted)).await?;
+        }
+        let admission = Self::new(node, requirements, admitted)?;
+        request.apply_version(admission.cluster_version)?;
+        Ok(GateOutcome::Local(admission, admitted))
+    }
+
+    /// `admitted` is a watermark that satisfies `requirements`.
+    pub fn new(node: &Node, requirements: &ReadRequirements, admitted: Watermark) -> Result<Self> {
+        let identity = match node {
+            Node::Log(node) => node.replica.log.get_cluster_identity(),
+            Node::Index(node) => node.get_cluster_identity(),
+        };
+        let identity = identity.ok_or_else(|| build_no_cluster_error(admitted))?;
+        let (minimum, Watermark(newest)) = dispatch!(node, node => {
+            let source = node.reader.gate.get_source();
+            // Every subquery is answered in this epoch, so the token must be valid in it.
+            if let Some(token) = &requirements.token {
+                source.check_token(token)?;
+            }
+            (find_minimum(source, requirements, admitted), source.get_watermark())
+        });
+        // The returned token then keeps the session from reading with an older version.
+        let (cluster_version, version_timestamp) = node.get_recorded_version();
+        Ok(Self {
+            identity,
+            local_term: 0,
+            minimum: minimum.max(version_timestamp),
+            newest: newest.max(version_timestamp),
+            cluster_version,
+        })
+    }
+
+    /// Returns whether `request` means something else at the `watermark` of its answer than it did
+    /// when it was admitted. It then gets that meaning, and must run again.
+    pub async fn update_version<R: SearchOperation>(
+        &mut self,
+        node: &Node,
+        requirements: &ReadRequirements,
+        request: &mut ParsedRequest<R>,
+        watermark: Watermark,
+    ) -> Result<bool> {
+        if !request.is_changed_by_upgrade(self.cluster_version) {
+            return Ok(false);
+        }
+        Box::pin(learn_version(node, requirements, watermark)).await?;
+        let (version, timestamp) = node.get_recorded_version();
+        let is_changed = version > self.cluster_version && watermark.covers(timestamp);
+        if is_changed {
+            self.cluster_version = version;
+            self.raise_minimum(timestamp);
+            request.apply_version(version)?;
+        }
+        Ok(is_changed)
+    }
+
+    /// Also requires the answer to be at `timestamp` or later.
+    pub fn raise_minimum(&mut self, timestamp: Timestamp) {
+        self.minimum = self.minimum.max(timestamp);
+    }
+
+    /// Panics unless an answer at `watermark` satisfies the requirements.
+    pub fn assert_covered(self, watermark: Watermark) {
+        let minimum = self.minimum;
+        assert!(
+            watermark.covers(minimum),
+            "answer at {watermark} was requested for {minimum}"
+        );
+    }
+
+    pub fn create_batch<'a>(
+        self,
+        requirements: &ReadRequirements,
+        (collection, searches): (&'a str, &'a [Search<'a>]),
+        own_rows: &'a [RowKey],
+        sketches: Option<&'a SketchTable>,
+    ) -> SearchBatch<'a> {
+        SearchBatch {
+            collection,
+            searches,
+            own_rows,
+            sketches,
+            identity: self.identity,
+            minimum: self.minimum,
+            newest: self.newest,
+            may_wait: requirements.on_lag != OnLag::Fail,
+            deadline: requirements.get_deadline(),
+            is_deadline_strict: requirements.is_deadline_strict,
+            cluster_version: self.cluster_version,
+            is_bulk: searches.len() > MAX_INLINE_SEARCHES
+                && self.cluster_version >= ClusterVersion::V3,
+        }
+    }
+}
+
+/// Waits until `node` knows which cluster version the log had recorded at `watermark`. An index node
+/// also waits for the record of a version that its log node requires, as that node's gate does.
+async fn learn_version(
+    node: &Node,
+    requirements: &ReadRequirements,
+    watermark: Watermark,
+) -> Result<()> {
+    let deadline = requirements.get_deadline();
+    let is_recorded = || node.get_recorded_version().0 == ClusterVersion::CURRENT;
+    let refuse = |cause: &str| build_refusal(cause, watermark).with_retry_after_ms(RETRY_AFTER_MS);
+    while !is_recorded() {
+        let is_known = match node {
+            Node::Log(node) => node.replica.store.get_applied_timestamp() >= watermark.0,
+            Node::Index(node) => {
+                // A log node requires a version before the log records it.
+                let is_upgrading = || node.get_cluster_version() == ClusterVersion::CURRENT;
+                if is_upgrading() || !node.is_version_known_at(watermark.0) {
+                    let source = node.reader.gate.get_source();
+                    let confirmation = source.confirm_commit_timestamp(deadline).await;
+                    confirmation.map_err(|error| refuse(&error.message))?;
+                }
+                !is_upgrading()
+                    || node.is_version_known_at(watermark.0) && !node.is_log_node_upgraded()
+            }
+        };
+        if is_known || is_recorded() {
+            break;
+        }
+        let retry_time = Instant::now() + Duration::from_millis(RETRY_AFTER_MS.into());
+        if retry_time >= deadline || requirements.on_lag == OnLag::Fail {
+            let cause = "its log node has not applied the cluster version or the watermark yet";
+            return Err(refuse(cause));
+        }
+        sleep_until(retry_time).await;
+    }
+    Ok(())
+}
+
+/// Returns the lowest watermark that satisfies `requirements`, given that `admitted` does.
+fn find_minimum(
+    source: &impl GateSource,
+    requirements: &ReadRequirements,
+    admitted: Watermark,
+) -> Timestamp {
+    let floor = source.get_freshness_floor(requirements.max_staleness);
+    let floor = floor
+        .filter(|_| !requirements.is_strong)
+        .unwrap_or(admitted.0);
+    let token = requirements
+        .token
+        .as_ref()
+        .map(|token| token.get_timestamp());
+    floor.min(admitted.0).max(token.unwrap_or_default())
+}

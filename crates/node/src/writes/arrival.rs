@@ -1,0 +1,83 @@
+//! The [`Arrival`] of a write whose caller set no `request_id`.
+
+use std::time::Duration;
+
+use tidegate_log::host::read_boot_time;
+use tidegate_log::{Arrival, ArrivalClock, LogTime, MIN_STALL_DURATION};
+use tidegate_proto::{self as proto, WriteOptions, request};
+
+use crate::Node;
+
+/// A byte is expected to take this long from an index node to a log node.
+const PROXY_BYTE_TIME: Duration = Duration::from_nanos(250);
+
+fn encode_position(position: LogTime) -> proto::LogTime {
+    proto::LogTime {
+        clock_id: position.clock_id,
+        time_ms: position.time_ms,
+        is_fault_start: position.is_fault_start,
+    }
+}
+
+fn decode_position(position: proto::LogTime) -> LogTime {
+    LogTime {
+        clock_id: position.clock_id,
+        time_ms: position.time_ms,
+        is_fault_start: position.is_fault_start,
+    }
+}
+
+/// Returns `None` if the caller's `request_id` makes late copies harmless.
+pub(super) fn find_arrival(clock: &ArrivalClock, options: &WriteOptions) -> Option<Arrival> {
+    match options.arrival.map(decode_position) {
+        Some(position) => Some(Arrival::from_position(position, read_boot_time())),
+        None if options.request_id.is_empty() => Some(clock.create_arrival(read_boot_time())),
+        None => None,
+    }
+}
+
+/// Returns whether `options` has an arrival that shows no delay on the way to the next node.
+pub(crate) fn has_unanchored_arrival(options: &WriteOptions) -> bool {
+    let position = options.arrival.map(decode_position);
+    position.is_some_and(|position| !position.is_anchored())
+}
+
+impl Node {
+    /// Returns the clock to which the server reports its polls.
+    pub fn get_arrival_clock(&self) -> &ArrivalClock {
+        match self {
+            Self::Log(node) => node.replica.log.get_arrival_clock(),
+            Self::Index(node) => node.get_arrival_clock(),
+        }
+    }
+
+    /// Sets the `arrival` of `request` if it is a write that this node will proxy, or if the node has
+    /// stalled since it began to read it, at `received_at` on the boot clock. A long `key_wait`, for
+    /// the verification of its key, counts as a stall.
+    pub fn set_write_arrival(
+        &self,
+        request: &mut request::Body,
+        received_at: Option<Duration>,
+        key_wait: Duration,
+    ) {
+        let transit_time = (matches!(self, Self::Index(_))
+            && request.get_write_options_mut().is_some())
+        .then(|| PROXY_BYTE_TIME * request.encoded_len() as u32);
+        let options = request.get_write_options_mut();
+        let Some(options) = options.filter(|options| options.request_id.is_empty()) else {
+            return;
+        };
+        let (clock, now) = (self.get_arrival_clock(), read_boot_time());
+        let received_at = received_at.unwrap_or(now);
+        let stall_start = clock.find_stall_start(received_at, now);
+        let wait_start = (key_wait >= MIN_STALL_DURATION).then_some(received_at);
+        let fault_start = stall_start.into_iter().chain(wait_start).min();
+        options.arrival = fault_start
+            .map(|time| LogTime {
+                is_fault_start: true,
+                ..clock.locate_time(time, now)
+            })
+            .or_else(|| Some(clock.locate_time(now + transit_time?, now)))
+            .map(encode_position);
+    }
+}

@@ -1,0 +1,299 @@
+//! Text search, with and without shards.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tidegate_core::SessionToken;
+
+use crate::harness::*;
+use crate::sharding::ShardedCluster;
+
+const BATCH_SEARCH: &str = "/v1/collections/notes/search/batch";
+const COUNT: &str = "/v1/collections/notes/count";
+const SCAN: &str = "/v1/collections/notes/scan";
+
+/// Runs `check` on a single node, and on each role of a sharded cluster.
+pub async fn check_each_topology(check: impl AsyncFn(&TestNode)) {
+    tokio::join!(
+        async { check(&TestNode::start().await).await },
+        async {
+            check(
+                ShardedCluster::start(2, 2)
+                    .await
+                    .list_nodes()
+                    .last()
+                    .unwrap(),
+            )
+            .await
+        },
+        async {
+            check(
+                ShardedCluster::start(2, 2)
+                    .await
+                    .list_nodes()
+                    .next()
+                    .unwrap(),
+            )
+            .await
+        },
+    );
+}
+
+/// Writes 300 rows. The higher a row's number, the further its vector is from `[1, 0]`.
+async fn write_tickets(node: &TestNode) {
+    let create_row = |number: u16| {
+        let angle = f32::from(number) / 100.0;
+        let subject =
+            ["Refund for the café", "Late delivery", "東京都の請求書"][usize::from(number % 3)];
+        let attributes = json!({"body": format!("{subject}: ORD-88{number:03}"), "title": "Ticket", "group": number % 10});
+        json!({"id": number.to_string(), "vector": [angle.cos(), angle.sin()], "attributes": attributes})
+    };
+    let upserts = Vec::from_iter((0..300).map(create_row));
+    node.post(WRITE, json!({"upserts": upserts}))
+        .await
+        .expect_success();
+}
+
+pub async fn send_strong_read(node: &TestNode, path: &str, mut body: Value) -> Reply {
+    (body["consistency"], body["timeout_ms"]) = (json!("strong"), json!(60_000));
+    node.post(path, body).await
+}
+
+async fn search_ids(node: &TestNode, body: Value) -> Vec<String> {
+    let response = send_strong_read(node, SEARCH, body).await.expect_success();
+    let token: SessionToken = response["token"].as_str().unwrap().parse().unwrap();
+    assert_ne!(token.get_term().term, 0);
+    Vec::from_iter(get_ids(&response["hits"]).into_iter().map(str::to_owned))
+}
+
+async fn check_match_operator(node: &TestNode) {
+    write_tickets(node).await;
+    let build_filter = |text| json!({"body": {"$match": text}});
+    for (text, expected_count, expected_ids) in [
+        ("ord-88213 REFUND", 1, &["213"][..]),
+        ("cafe", 100, &["0", "3"]),
+        ("京都", 100, &["2", "5"]),
+        ("refund delivery", 0, &[]),
+    ] {
+        let filter = build_filter(text);
+        let count = send_strong_read(node, COUNT, json!({"filter": filter})).await;
+        assert_eq!(count.expect_success()["count"], expected_count);
+        let page = send_strong_read(node, SCAN, json!({"filter": filter})).await;
+        assert_eq!(
+            get_ids(&page.expect_success()["rows"]).len(),
+            expected_count
+        );
+        let search = json!({"vector": [1, 0], "k": 2, "filter": filter});
+        assert_eq!(search_ids(node, search).await, expected_ids);
+    }
+
+    let reply = node
+        .post(WRITE, json!({"delete_filter": build_filter("?")}))
+        .await;
+    reply.expect_invalid(&["delete_filter", "$match"]);
+    let delete_if = json!({"ids": ["1", "2"], "filter": build_filter("late")});
+    let write = json!({"delete_filter": build_filter("café"), "delete_if": delete_if});
+    assert_eq!(
+        node.post(WRITE, write).await.expect_success()["deleted_count"],
+        101
+    );
+    let filter = json!({"$not": build_filter("請求書")});
+    assert_eq!(
+        search_ids(node, json!({"vector": [1, 0], "k": 2, "filter": filter})).await,
+        ["4", "7"]
+    );
+}
+
+#[tokio::test]
+async fn match_operator_selects_rows_without_an_index() {
+    check_each_topology(check_match_operator).await;
+}
+
+async fn set_text_attributes(node: &TestNode, names: &[&str]) {
+    let reply = node.send(Method::PATCH, NOTES, json!({"text_attributes": names}));
+    reply.await.expect_success();
+}
+
+#[tokio::test]
+async fn match_operator_selects_the_same_rows_with_an_index() {
+    check_each_topology(async |node| {
+        set_text_attributes(node, &["title", "body"]).await;
+        check_match_operator(node).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn text_attributes_are_set_at_creation_and_changed_later() {
+    const TICKETS: &str = "/v1/collections/tickets";
+    let node = TestNode::start().await;
+    let create = |names: Value| {
+        let settings = json!({"dimension": 2, "metric": "l2", "text_attributes": names});
+        node.send(Method::PUT, TICKETS, settings)
+    };
+    let update =
+        |names: Value| node.send(Method::PATCH, TICKETS, json!({"text_attributes": names}));
+    let assert_names = async |expected: &[&str]| {
+        let settings = node.get(&format!("{TICKETS}?consistency=strong")).await;
+        assert_eq!(
+            settings.expect_success()["text_attributes"],
+            json!(expected)
+        );
+        let status = node.get("/v1/status").await.expect_success();
+        let mut indexes = status["indexes"].as_array().unwrap().iter();
+        assert_eq!(
+            indexes.any(|index| index["name"] == "text"),
+            !expected.is_empty()
+        );
+    };
+    update(json!(["body"]))
+        .await
+        .expect_error(404, "NOT_FOUND", &["tickets"]);
+    for names in [
+        json!(["title", "body"]),
+        json!(["body", "title"]),
+        Value::Null,
+    ] {
+        create(names).await.expect_success();
+    }
+    create(json!(["body"])).await.expect_error(
+        409,
+        "ALREADY_EXISTS",
+        &["text_attributes", "title"],
+    );
+    for (names, fragment) in [
+        (json!("body"), "text_attributes"),
+        (json!([""]), "text_attributes[0]"),
+        (json!(["a", "a"]), "text_attributes[1]"),
+        (json!(["a".repeat(256)]), "255"),
+        (
+            Value::from_iter((0..33).map(|number| number.to_string())),
+            "32",
+        ),
+    ] {
+        create(names.clone()).await.expect_invalid(&[fragment]);
+        update(names).await.expect_invalid(&[fragment]);
+    }
+    update(Value::Null)
+        .await
+        .expect_invalid(&["text_attributes"]);
+    assert_names(&["title", "body"]).await;
+    for names in [&["note.body"][..], &[]] {
+        update(json!(names)).await.expect_success();
+        assert_names(names).await;
+    }
+}
+
+#[tokio::test]
+async fn text_alone_ranks_the_rows_with_a_term_by_bm25() {
+    check_each_topology(async |node| {
+        write_tickets(node).await;
+        set_text_attributes(node, &["title", "body"]).await;
+        let search = |query, k: u32| search_ids(node, json!({"text": {"query": query}, "k": k}));
+        assert_eq!(search("late refund for 88213?", 1).await, ["213"]);
+        assert_eq!(search("88213 88007", 10).await, ["7", "213"]);
+        assert_eq!(search("京都", 1000).await.len(), 100);
+        assert_eq!(search("TICKET", 1000).await.len(), 300);
+        assert!(search("absent", 10).await.is_empty());
+        assert!(search("?", 10).await.is_empty());
+        let filtered = json!({"text": {"query": "88213 88007"}, "k": 9, "filter": {"group": 3}});
+        assert_eq!(search_ids(node, filtered).await, ["213"]);
+
+        let update = json!({"id": "1", "attributes": {"body": "See 88213"}});
+        let write = json!({"deletes": ["213"], "updates": [update]});
+        node.post(WRITE, write).await.expect_success();
+        assert_eq!(search("88213 88001", 10).await, ["1"]);
+        set_text_attributes(node, &["title"]).await;
+        assert!(search("88213", 10).await.is_empty());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn text_with_a_vector_fuses_both_rankings() {
+    check_each_topology(async |node| {
+        write_tickets(node).await;
+        set_text_attributes(node, &["body"]).await;
+        let code = "was order 88213 ever resolved?";
+        let cases = [
+            (
+                json!({"vector": [1, 0], "text": {"query": code}}),
+                ["213", "0"],
+            ),
+            (
+                json!({"vector": [1, 0], "text": {"query": code, "weight": 0}}),
+                ["0", "1"],
+            ),
+            (
+                json!({"vector": [1, 0], "text": {"query": "88213", "weight": 0.3}}),
+                ["0", "1"],
+            ),
+            (
+                json!({"vector": [1, 0], "text": {"query": "?"}}),
+                ["0", "1"],
+            ),
+            // Row 0 is the best by text, but has only the common word.
+            (
+                json!({
+                    "vector": [-1, 0],
+                    "text": {"query": "where is the parcel"},
+                    "filter": {"$or": [{"body": {"$match": "88000"}}, {"body": {"$match": "late"}}]},
+                }),
+                ["298", "295"],
+            ),
+            (json!({"text": {"query": "88213 88007"}}), ["7", "213"]),
+            (json!({"vector": [-1, 0]}), ["299", "298"]),
+            (
+                json!({"id": "0", "text": {"query": "88000 88213"}, "exact": true}),
+                ["213", "1"],
+            ),
+        ];
+        let mut searches = Vec::new();
+        for (mut search, expected) in cases.clone() {
+            search["k"] = json!(2);
+            assert_eq!(search_ids(node, search.clone()).await, expected, "{search}");
+            searches.push(search);
+        }
+        let batch = send_strong_read(node, BATCH_SEARCH, json!({"searches": searches}))
+            .await
+            .expect_success();
+        for (index, (_, expected)) in cases.into_iter().enumerate() {
+            let hits = &batch["results"][index]["hits"];
+            assert_eq!(get_ids(hits), expected);
+            assert_eq!(hits[0]["attributes"]["title"], "Ticket");
+        }
+
+        searches[7]["id"] = json!("absent");
+        let reply = send_strong_read(node, BATCH_SEARCH, json!({"searches": searches})).await;
+        assert!(reply.expect_error(404, "NOT_FOUND", &["searches[7]"])["watermark"].is_string());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn invalid_text_searches_are_refused() {
+    let node = TestNode::start().await;
+    for (mut search, fragment) in [
+        (json!({"text": {"query": "a"}}), "no text_attributes"),
+        (
+            json!({"text": {"query": "a"}, "vector": [1, 0]}),
+            "no text_attributes",
+        ),
+        (
+            json!({"text": {"query": "a"}, "score_threshold": 0.5}),
+            "score_threshold",
+        ),
+        (
+            json!({"text": {"query": "a", "weight": 1.5}}),
+            "text.weight",
+        ),
+        (json!({"text": {"query": "a", "boost": 1}}), "boost"),
+        (json!({"text": {"query": ""}}), "text.query"),
+        (json!({"text": {"query": "a".repeat(16_385)}}), "16384"),
+        (json!({"text": "a"}), "text"),
+    ] {
+        search["k"] = json!(1);
+        send_strong_read(&node, SEARCH, search)
+            .await
+            .expect_invalid(&[fragment]);
+    }
+}

@@ -1,0 +1,154 @@
+//! Writes records, and overwrites free space with zeros.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use super::super::Cancellation;
+use super::super::manifest::{FileId, FileKind};
+use super::{Extent, PAGE_BYTES, RecordFile, RecordFiles, SizeClass};
+use crate::StoreError;
+use crate::file::{SYNC_INTERVAL_BYTES, add_path, check_disk_space, request_pages, sync_file};
+
+/// Adjacent extents are written together up to this size. The kernel caches a larger write in
+/// larger units, and examines the whole unit when one of its pages is overwritten.
+const MAX_WRITE_BYTES: usize = 64 << 10;
+
+/// An extent with the index of its record, or without one if it is free.
+type Part = (Extent, Option<usize>);
+
+impl RecordFiles {
+    /// Durably writes the newly allocated `extents`. `append_record` gets an index into them, and
+    /// appends that record to a buffer. After a failure the extents are free again.
+    pub fn write_records(
+        &mut self,
+        directory: &Path,
+        extents: &[Extent],
+        cancellation: &Cancellation,
+        append_record: impl FnMut(usize, &mut Vec<u8>),
+    ) -> Result<(), StoreError> {
+        self.allocator.finish_batch();
+        let mut pages = Vec::from_iter(extents.iter().map(|extent| extent.page));
+        pages.sort_unstable();
+        pages.dedup();
+        let parts = extents.iter().copied().zip((0..).map(Some)).collect();
+        let result = self.write_pages(directory, &pages, parts, cancellation, append_record);
+        if result.is_err() {
+            extents
+                .iter()
+                .for_each(|&extent| self.allocator.free(extent));
+        }
+        result
+    }
+
+    /// Durably erases the free space of up to `max_page_count` pages from `first_page` on. Returns
+    /// the page at which to continue, unless there was nothing to erase.
+    pub fn erase_free_space(
+        &mut self,
+        directory: &Path,
+        first_page: u32,
+        max_page_count: usize,
+    ) -> io::Result<Option<u32>> {
+        let pages = self.allocator.unerased_pages.range(first_page..);
+        let pages = Vec::from_iter(pages.take(max_page_count));
+        let cancellation = Cancellation::default();
+        self.write_pages(directory, &pages, Vec::new(), &cancellation, |_, _| {})?;
+        Ok(pages.last().map(|page| page + 1))
+    }
+
+    /// Writes `parts`, and zeros to the free space of `pages`.
+    fn write_pages(
+        &mut self,
+        directory: &Path,
+        pages: &[u32],
+        mut parts: Vec<Part>,
+        cancellation: &Cancellation,
+        mut append_record: impl FnMut(usize, &mut Vec<u8>),
+    ) -> Result<(), StoreError> {
+        for &page in pages {
+            let extents = self.allocator.list_free_extents(page);
+            parts.extend(extents.map(|extent| (extent, None)));
+        }
+        parts.sort_unstable();
+        if let Some((extent, _)) = parts.last() {
+            // After a failure, `truncate_files` must find every file that the allocator has extended.
+            self.get_file_entry(extent.get_file_number());
+        }
+        let mut remaining = &parts[..];
+        while let Some((first, _)) = remaining.first() {
+            let mut size_bytes = 0;
+            let is_in_group = |(extent, _): &&Part| {
+                size_bytes += extent.get_byte_range().len() as u64;
+                size_bytes <= SYNC_INTERVAL_BYTES
+                    && extent.get_file_number() == first.get_file_number()
+            };
+            let group;
+            (group, remaining) =
+                remaining.split_at(remaining.iter().take_while(is_in_group).count());
+            cancellation.yield_cpu()?;
+            self.write_group(directory, group, &mut append_record)?;
+        }
+        for &page in pages {
+            self.allocator.unerased_pages.remove(page);
+        }
+        Ok(())
+    }
+
+    /// Writes and synchronizes ascending `parts` of one file.
+    fn write_group(
+        &mut self,
+        directory: &Path,
+        parts: &[Part],
+        append_record: &mut impl FnMut(usize, &mut Vec<u8>),
+    ) -> io::Result<()> {
+        if parts.iter().any(|(_, index)| index.is_some()) {
+            check_disk_space(directory)?;
+        }
+        let number = parts[0].0.get_file_number();
+        let record_file = match &mut self.files[number] {
+            Some(file) => file,
+            entry => {
+                let id = FileId::generate();
+                let path = id.get_path(FileKind::Records, directory);
+                entry.insert(RecordFile::open(&path, id, number, true)?)
+            }
+        };
+        let path = record_file.id.get_path(FileKind::Records, directory);
+        let file = record_file.mapping.get_file();
+        // The kernel reads a page before it overwrites a part of it. These reads overlap.
+        for cells in parts.chunk_by(|left, right| left.0.page == right.0.page) {
+            if matches!(cells[0].0.get_class(), SizeClass::Cell(count) if count > cells.len()) {
+                request_pages(file, cells[0].0.get_byte_range().start as u64, 1);
+            }
+        }
+        let (mut buffer, mut first_index) = (Vec::new(), 0);
+        for (index, &(extent, record_index)) in parts.iter().enumerate() {
+            let (range, start) = (extent.get_byte_range(), buffer.len());
+            if let Some(record_index) = record_index {
+                append_record(record_index, &mut buffer);
+            }
+            assert!(
+                buffer.len() <= start + range.len(),
+                "{extent:?} is too small"
+            );
+            buffer.resize(start + range.len(), 0);
+            let next_start = parts
+                .get(index + 1)
+                .map(|part| part.0.get_byte_range().start);
+            if next_start == Some(range.end)
+                && (buffer.len() < MAX_WRITE_BYTES || !range.end.is_multiple_of(PAGE_BYTES))
+            {
+                continue;
+            }
+            if let Err(error) = file.write_all_at(&buffer, (range.end - buffer.len()) as u64) {
+                // An unreadable page must not fail every checkpoint.
+                self.allocator.avoid_page(parts[first_index].0.page);
+                self.allocator.avoid_page(extent.page);
+                return Err(add_path(&path)(error));
+            }
+            buffer.clear();
+            first_index = index + 1;
+        }
+        sync_file(file).map_err(add_path(&path))
+    }
+}

@@ -1,0 +1,84 @@
+//! Lets the next checkpoint replace what is [damaged](crate::damage).
+
+use std::sync::atomic::Ordering;
+
+use tidegate_core::CollectionId;
+
+use super::StorageHandle;
+use crate::Slot;
+
+impl StorageHandle {
+    /// Requests a checkpoint that replaces the damaged copy of the row in `slot`.
+    pub fn record_repair(&self, collection: CollectionId, slot: Slot) {
+        if let Some(shared) = self.0.upgrade() {
+            shared.repaired_slots.lock().push((collection, slot));
+            shared.is_requested.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Verifies the first segment whose key is at least `first_key`, and returns the next key. The rows
+    /// of a damaged one are written again from memory.
+    pub fn scrub_segment(&self, first_key: usize) -> Option<usize> {
+        let shared = self.0.upgrade()?;
+        let storage = &mut *shared.storage.lock();
+        let mut segments = storage.saved_state.segments.iter_mut();
+        let (key, segment) = segments.find(|&(key, _)| key >= first_key)?;
+        if let Err(error) = segment.verify(&storage.directory.path) {
+            tracing::error!(%error, "scrubbing has found a damaged row file; writing it again");
+            segment.is_damaged = true;
+            shared.is_requested.store(true, Ordering::Relaxed);
+        }
+        Some(key + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tidegate_core::command::{Operation, Upsert, Write};
+    use tidegate_core::{CollectionSettings, Metric};
+
+    use crate::Store;
+
+    #[test]
+    fn scrubbing_or_a_purge_makes_a_checkpoint_replace_a_damaged_segment() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || Store::open(directory.path(), Default::default()).unwrap();
+        let ids = Vec::from_iter((0..5000).map(|id| id.to_string()));
+        let upserts = ids
+            .iter()
+            .map(|id| Upsert::new(id, &[1.0; 64], "{}"))
+            .collect();
+        let (mut store, mut writer) = open_store();
+        writer.apply_operation(Operation::CreateCollection(CollectionSettings::new(
+            64,
+            Metric::L2,
+        )));
+        writer.apply_operation(Operation::Write(Write {
+            upserts,
+            ..Write::default()
+        }));
+        for (id, is_scrubbed) in [("0", true), ("1", false)] {
+            let segment = writer.write_checkpoint(Vec::new()).unwrap().files[0].clone();
+            let deletes = [id].into();
+            writer.apply_operation(Operation::Write(Write {
+                deletes,
+                ..Write::default()
+            }));
+            let timestamp = writer.write_checkpoint(Vec::new()).unwrap().timestamp;
+            assert!(segment.path.exists());
+            fs::write(&segment.path, vec![0xff; segment.size as usize]).unwrap();
+            if is_scrubbed {
+                store.storage.scrub_segment(0).unwrap();
+            } else {
+                store.purge_expired_rows(timestamp).unwrap_err();
+            }
+            writer.write_checkpoint(Vec::new()).unwrap();
+            let expected = writer.compute_checksum();
+            drop(writer);
+            (store, writer) = open_store();
+            assert_eq!(writer.compute_checksum(), expected);
+        }
+    }
+}

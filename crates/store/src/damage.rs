@@ -1,0 +1,304 @@
+//! Repairs rows whose long vector or attributes cannot be read from their file.
+//!
+//! 1. A reader or the [scrubber](crate::scrubber) finds a wrong checksum or an unreadable page.
+//! 2. The [`VersionSource`] fetches the row from a peer. A later version serves too, if it has kept
+//!    the damaged vector or long strings. The content checksum, which is in memory, proves the result.
+//! 3. The table reads the row from the heap again, and the next checkpoint writes it elsewhere.
+//!
+//! A reader that cannot fail waits for steps 2 and 3, for as long as no peer answers. If the damaged
+//! content exists nowhere, it [restarts the process](crate::request_restart):
+//!
+//! | The version | Before the restart | The next start |
+//! |---|---|---|
+//! | has expired in this store too | A checkpoint without it | is an ordinary one |
+//! | is still live, as for an update that replaces it | A marker file | verifies every record, and treats damage like that of any other file |
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use parking_lot::Mutex;
+use tidegate_core::CollectionId;
+use tidegate_core::command::Upsert;
+use tidegate_core::validation::quote;
+use tidegate_filter::elision::restore_long_strings;
+
+use crate::checksum::compute_content_checksum;
+use crate::disk::compute_checksum;
+use crate::file::sync_directory;
+use crate::parallel::map_in_parallel;
+use crate::pins::PinRegistry;
+use crate::state::State;
+use crate::table::Redirection;
+use crate::{Row, Slot, Snapshot, Store, TableView, request_restart};
+
+const MARKER_FILE_NAME: &str = "damaged";
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a reader waits for its store to apply the write that has replaced a version on the peers.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The stores of this process. A reader knows only the address of what it reads.
+static STORES: Mutex<Vec<Weak<Store>>> = Mutex::new(Vec::new());
+
+/// The former address and the content of the last repaired fields, for the readers that still have
+/// such an address.
+static REPAIRED_FIELDS: Mutex<VecDeque<(usize, Vec<u8>)>> = Mutex::new(VecDeque::new());
+const MAX_REPAIRED_FIELD_COUNT: usize = 1024;
+
+/// Damage tends to affect a block, so the records within this distance are verified too. They are
+/// fewer than [`MAX_REPAIRED_FIELD_COUNT`].
+const MAX_NEIGHBOR_DISTANCE_BYTES: usize = 64 << 10;
+
+/// The stored form of a row version's vector, and its attributes.
+pub type VersionContent = (Vec<u8>, String);
+
+/// Fetches the version `row` of a collection from another replica, or else a later version. It may
+/// block, and must read only the row's id, commit timestamp and checksum.
+///
+/// These error kinds have a meaning: `NotFound` if the row was deleted, `NotConnected` if a later
+/// call may succeed, and `Interrupted` if the node is stopping.
+pub type VersionSource =
+    Box<dyn Fn(CollectionId, &Row<'_>) -> io::Result<VersionContent> + Send + Sync>;
+
+/// What [`Store::start_scrubbing`] sets.
+pub(crate) type RepairHandle = OnceLock<(VersionSource, mpsc::SyncSender<usize>)>;
+
+pub(crate) fn register_store(store: &Arc<Store>) {
+    let mut stores = STORES.lock();
+    stores.retain(|other| other.strong_count() > 0);
+    stores.push(Arc::downgrade(store));
+}
+
+fn list_stores() -> Vec<Arc<Store>> {
+    STORES.lock().iter().filter_map(Weak::upgrade).collect()
+}
+
+/// Starts the repair of the damaged `mapped_bytes`, without waiting for it.
+pub(crate) fn report_damage(mapped_bytes: &[u8]) {
+    for store in list_stores() {
+        if let Some((_, sender)) = store.repair.get() {
+            // If the queue is full, a later read reports the address again.
+            let _ = sender.try_send(mapped_bytes.as_ptr().addr());
+        }
+    }
+}
+
+/// Returns what the damaged `mapped_bytes` held when they had `checksum`. Calls [`request_restart`]
+/// if they exist nowhere, or if the node stops first.
+#[cold]
+pub(crate) fn recover_bytes(mapped_bytes: &[u8], checksum: u32) -> Vec<u8> {
+    let address = mapped_bytes.as_ptr().addr();
+    list_stores()
+        .iter()
+        .for_each(|store| store.wait_for_repair(address));
+    let is_field =
+        |field: &&(usize, Vec<u8>)| field.0 == address && compute_checksum(&field.1) == checksum;
+    if let Some((_, bytes)) = REPAIRED_FIELDS.lock().iter().find(is_field) {
+        return bytes.clone();
+    }
+    for store in list_stores()
+        .iter()
+        .filter(|store| store.has_file_at(address))
+    {
+        if let Err(error) = store.wait_for_checkpoint(store.get_applied_timestamp()) {
+            tracing::warn!(%error, "the next start may read the damaged row again");
+        }
+    }
+    request_restart("a row checkpoint file is damaged at a deleted row")
+}
+
+fn write_marker(directory: &Path) -> io::Result<()> {
+    fs::File::create(directory.join(MARKER_FILE_NAME))?;
+    sync_directory(directory)
+}
+
+/// Verifies the records of `state` if the last process in `directory` has stopped at a damaged one.
+pub(crate) fn check_marker(directory: &Path, state: &State) -> io::Result<()> {
+    let path = directory.join(MARKER_FILE_NAME);
+    if path.try_exists()? {
+        verify_records(state)?;
+        fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
+/// Reads every record of `state`, on all cores, and fails if one is damaged.
+pub(crate) fn verify_records(state: &State) -> io::Result<()> {
+    let registry = PinRegistry::new(state.timestamp, state.catalog.clone());
+    verify_snapshot(&Snapshot(registry.pin_latest()))
+}
+
+fn verify_snapshot(snapshot: &Snapshot) -> io::Result<()> {
+    const TASK_SLOT_COUNT: usize = 4096;
+    let tables = snapshot
+        .list_tables()
+        .filter(|table| table.slots.has_files());
+    let tasks = tables.flat_map(|table| {
+        table
+            .iter_slots()
+            .step_by(TASK_SLOT_COUNT)
+            .map(move |slot| (table, slot))
+    });
+    let results = map_in_parallel(tasks.collect(), |(table, first_slot)| {
+        let mut slots = (first_slot.0..).take(TASK_SLOT_COUNT);
+        slots.try_for_each(|slot| table.slots.verify_fields(Slot(slot), table.pin))
+    });
+    results.into_iter().collect()
+}
+
+impl Store {
+    /// Reads every record, on all cores, and fails if one is damaged.
+    pub fn verify_records(&self) -> io::Result<()> {
+        verify_snapshot(&self.pin_latest())
+    }
+
+    fn has_file_at(&self, address: usize) -> bool {
+        let snapshot = self.pin_latest();
+        snapshot
+            .list_tables()
+            .any(|table| table.slots.has_file_at(address))
+    }
+
+    /// Returns once no live row has a damaged field at the mapped `address`.
+    fn wait_for_repair(&self, address: usize) {
+        let (mut expiry_deadline, mut is_logged) = (None, false);
+        while let Err(error) = self.repair_address(address) {
+            let now = Instant::now();
+            match error.kind() {
+                io::ErrorKind::NotConnected => {}
+                io::ErrorKind::NotFound
+                    if now < *expiry_deadline.get_or_insert(now + EXPIRY_TIMEOUT) => {}
+                kind => {
+                    if kind != io::ErrorKind::Interrupted
+                        && let Some(Err(error)) = self.get_directory().map(write_marker)
+                    {
+                        tracing::warn!(%error, "cannot mark the row files as damaged");
+                    }
+                    request_restart(format!("a row checkpoint file is damaged: {error}"));
+                }
+            }
+            if !std::mem::replace(&mut is_logged, true) {
+                tracing::error!(%error, "waiting for the repair of a damaged row");
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /// Repairs the live row that has a field at the mapped `address`, if there is one, and the damaged
+    /// rows around it. Finding them scans the table.
+    pub(crate) fn repair_address(&self, address: usize) -> io::Result<()> {
+        let (snapshot, mut rows) = (self.pin_latest(), Vec::new());
+        for table in snapshot
+            .list_tables()
+            .filter(|table| table.slots.has_file_at(address))
+        {
+            rows.extend(
+                table
+                    .read_rows(table.iter_slots())
+                    .filter_map(|(slot, row)| {
+                        let addresses = table
+                            .slots
+                            .list_mapped_addresses(slot, &row)
+                            .into_iter()
+                            .flatten();
+                        let distance = addresses.map(|other| other.abs_diff(address)).min()?;
+                        (distance < MAX_NEIGHBOR_DISTANCE_BYTES).then_some((distance, table, slot))
+                    }),
+            );
+        }
+        for &(_, table, slot) in rows.iter().filter(|row| row.0 == 0) {
+            self.repair_row(table, slot)?;
+        }
+        // Scrubbing repeats a repair that fails here.
+        let _ = rows
+            .into_iter()
+            .try_for_each(|(_, table, slot)| self.scrub_row(table, slot));
+        Ok(())
+    }
+
+    /// Verifies the fields of `slot`, and repairs them if they are damaged.
+    pub(crate) fn scrub_row(&self, table: TableView<'_>, slot: Slot) -> io::Result<()> {
+        table.slots.verify_fields(slot, table.pin).or_else(|error| {
+            tracing::error!(%error, "scrubbing has found a damaged row");
+            self.repair_row(table, slot)
+        })
+    }
+
+    /// Replaces the external fields of the visible `slot` by copies from a peer.
+    pub(crate) fn repair_row(&self, table: TableView<'_>, slot: Slot) -> io::Result<()> {
+        let (collection, row) = (
+            table.get_collection(),
+            table.get_row(slot).expect("the slot is visible"),
+        );
+        let (vector, attributes) = self.restore_content(table, slot, &row).map_err(|error| {
+            let (id, name) = (quote(row.id), quote(&collection.name));
+            let message = format!("cannot repair row {id} of collection {name}: {error}");
+            io::Error::new(error.kind(), message)
+        })?;
+        let fields = [&vector[..], attributes.as_bytes()];
+        for (address, bytes) in table
+            .slots
+            .list_mapped_addresses(slot, &row)
+            .into_iter()
+            .zip(fields)
+        {
+            let mut repaired_fields = REPAIRED_FIELDS.lock();
+            repaired_fields.extend(address.map(|address| (address, bytes.to_vec())));
+            if repaired_fields.len() > MAX_REPAIRED_FIELD_COUNT {
+                repaired_fields.pop_front();
+            }
+        }
+        self.storage.record_repair(collection.id, slot);
+        Redirection::new(table.slots, table.pin).redirect_to_heap(slot, fields);
+        tracing::warn!(
+            collection = collection.name,
+            "repaired a damaged row from a peer"
+        );
+        Ok(())
+    }
+
+    /// Returns the content of `row`, from its intact fields and from a peer's version of it.
+    fn restore_content(
+        &self,
+        table: TableView<'_>,
+        slot: Slot,
+        row: &Row<'_>,
+    ) -> io::Result<VersionContent> {
+        let (source, _) = self
+            .repair
+            .get()
+            .ok_or_else(|| io::Error::other("the store has no peer"))?;
+        let (peer_vector, peer_attributes) = source(table.get_collection().id, row)?;
+        let [vector, attributes] = table.slots.read_intact_fields(slot, row);
+        let vector = vector.unwrap_or(peer_vector);
+        let attributes = attributes
+            .and_then(|bytes| String::from_utf8(bytes).ok())
+            .or_else(|| restore_long_strings(row.attributes.get_elided(), &peer_attributes));
+        let is_same_content = |attributes: &String| {
+            let checksum = compute_content_checksum(Upsert {
+                id: row.id,
+                vector: &vector,
+                vector_type: row.vector.get_type(),
+                attributes,
+            });
+            checksum == row.content_checksum
+                && vector.len() == row.vector.get_size_bytes()
+                && attributes.len() == row.attributes.get_size_bytes()
+        };
+        // Strings with one hash are told apart only by the peer's own text.
+        let attributes = attributes
+            .into_iter()
+            .chain([peer_attributes])
+            .find(is_same_content);
+        let create_error = || {
+            io::Error::new(
+                io::ErrorKind::NotFound,
+                "the peers have overwritten its content",
+            )
+        };
+        Ok((vector, attributes.ok_or_else(create_error)?))
+    }
+}

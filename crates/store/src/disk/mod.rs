@@ -1,0 +1,37 @@
+//! Reads of row data from mapped files, of which the page cache may hold only a part.
+//!
+//! Cached bytes are read through the mapping. For the others, it depends on the calling thread:
+//!
+//! | The thread | Uncached bytes | Damaged bytes |
+//! |---|---|---|
+//! | is in [`run_cached_read`], as a socket thread is | cancel the read | fail the read |
+//! | is in [`run_disk_read`] | are read in batches into its buffer | fail the read |
+//! | serves no request | are read ahead into the page cache, or in a background batch | are [repaired](crate::damage) |
+//!
+//! A reader announces the bytes that it will need by prefetching them. Its first access then reads
+//! all announced pages with one system call. See `journal/decisions/rows/cold-reads.md`.
+
+#![allow(unsafe_code)]
+
+mod background;
+mod batch;
+mod bus_error;
+mod mapped_file;
+mod pages;
+mod read_ahead;
+mod scope;
+mod stored_bytes;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+pub(crate) use background::{BACKGROUND_BATCH_LENGTH, read_in_batch, should_read_in_batches};
+pub use batch::set_cache_bytes;
+pub(crate) use mapped_file::MappedFile;
+pub use mapped_file::get_mapped_bytes;
+pub(crate) use scope::request_bytes;
+pub use scope::{
+    DamagedRow, DiskStatistics, count_as_own_rows, fail_read, get_disk_statistics, has_read_ended,
+    run_cached_read, run_disk_read,
+};
+pub(crate) use stored_bytes::{StoredBytes, compute_checksum};

@@ -1,0 +1,78 @@
+//! Finds and verifies the fields of a table that are in files.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
+
+use super::Slots;
+use super::external::{ExternalField, MAPPED_FLAG};
+use crate::disk::compute_checksum;
+use crate::file::{create_corruption_error, describe_read_error};
+use crate::pins::Pin;
+use crate::{Row, Slot};
+
+fn find_mapped_address(field: &ExternalField) -> Option<usize> {
+    let address = field.address.load(Ordering::Acquire).addr();
+    (address & MAPPED_FLAG != 0).then_some(address & !MAPPED_FLAG)
+}
+
+impl Slots {
+    pub fn has_files(&self) -> bool {
+        !self.external.lock().files.is_empty()
+    }
+
+    pub fn has_file_at(&self, address: usize) -> bool {
+        self.external.lock().files.locate(address).is_some()
+    }
+
+    /// Returns the addresses of the vector and the attributes of `row`, which is in `slot`.
+    pub fn list_mapped_addresses(&self, slot: Slot, row: &Row<'_>) -> [Option<usize>; 2] {
+        let fields = self.memory.list_fields(slot.0, row.attributes.long);
+        fields.map(|field| find_mapped_address(field?))
+    }
+
+    /// Reads the fields of `slot` from their files, not through the mappings, and fails if one is damaged.
+    pub fn verify_fields(&self, slot: Slot, pin: &Pin) -> io::Result<()> {
+        let row = self.get_row(slot.0, pin);
+        let fields = row.map(|row| self.memory.list_fields(slot.0, row.attributes.long));
+        let mut fields = fields.into_iter().flatten().flatten();
+        fields.try_for_each(|field| self.read_from_file(field).map(drop))
+    }
+
+    /// Returns the vector and the attributes of `row`, which is in `slot`, without a repair. A damaged
+    /// one is `None`.
+    pub fn read_intact_fields(&self, slot: Slot, row: &Row<'_>) -> [Option<Vec<u8>>; 2] {
+        let [vector, attributes] = self.memory.list_fields(slot.0, row.attributes.long);
+        let read_field = |field: &ExternalField| {
+            // SAFETY: `row` borrows a pin that covers the version.
+            let heap_bytes = unsafe { field.get_bytes() }.get_heap_bytes();
+            heap_bytes
+                .map(<[u8]>::to_vec)
+                .or_else(|| self.read_from_file(field).ok()?)
+        };
+        [
+            vector.map_or_else(|| Some(row.vector.read_bytes().into()), read_field),
+            attributes.map_or_else(|| Some(row.attributes.get_elided().into()), read_field),
+        ]
+    }
+
+    /// Returns the verified content of `field`, or `None` if it is on the heap.
+    fn read_from_file(&self, field: &ExternalField) -> io::Result<Option<Vec<u8>>> {
+        let exclusion = self.redirection_lock.lock();
+        let location = find_mapped_address(field)
+            .and_then(|address| self.external.lock().files.locate(address));
+        drop(exclusion);
+        let Some((file, offset)) = location else {
+            return Ok(None);
+        };
+        let (path, mut bytes) = (file.get_path(), vec![0; field.get_size_bytes()]);
+        file.get_file()
+            .read_exact_at(&mut bytes, offset as u64)
+            .map_err(|error| describe_read_error(path, error))?;
+        if compute_checksum(&bytes) != field.get_checksum() {
+            let cause = format!("the record at offset {offset} has a wrong checksum");
+            return Err(create_corruption_error(path, cause));
+        }
+        Ok(Some(bytes))
+    }
+}

@@ -1,0 +1,233 @@
+//! Ranks documents by BM25.
+//!
+//! A document's score is the sum of *weight* times *impact* over the distinct query terms:
+//!
+//! ```text
+//! weight = (K1 + 1) · ln(1 + (documents − matches + 0.5) / (matches + 0.5))
+//! impact = frequency / (frequency + K1 · (1 − B + B · length / mean length))
+//! ```
+//!
+//! The statistics include removed documents until their segment is rewritten, unless the reader is
+//! [restricted](TextReader::restrict_statistics).
+
+use super::document::hash_term;
+use super::max_score::{SegmentSearch, WindowScores};
+use super::postings::{Cursor, END_ORDINAL, PostingList};
+use super::{Document, TextReader};
+use crate::TermSet;
+use crate::hybrid::{RARE_CODE_BOOST, is_rare_code};
+
+const K1: f32 = 1.2;
+const B: f32 = 0.75;
+
+/// Computes impacts, which are between 0 and 1, for one mean length.
+#[derive(Clone, Copy)]
+pub(super) struct ImpactFunction {
+    length_factor: f32,
+}
+
+impl ImpactFunction {
+    pub fn new(total_length: u64, document_count: usize) -> Self {
+        Self {
+            length_factor: K1 * B * document_count.max(1) as f32 / total_length.max(1) as f32,
+        }
+    }
+
+    #[inline]
+    pub fn compute(self, frequency: u32, length: u16) -> f32 {
+        let frequency = frequency as f32;
+        frequency / (frequency + K1 * (1.0 - B) + self.length_factor * f32::from(length))
+    }
+
+    /// Returns the largest ratio of an impact under this function to that under `other`.
+    pub fn compute_max_ratio(self, other: Self) -> f32 {
+        (other.length_factor / self.length_factor).max(1.0)
+    }
+}
+
+/// Receives the documents of a search that may be among the best.
+pub trait HitSink {
+    /// Returns the score that a document must exceed. It never decreases, and infinity ends the search.
+    fn get_threshold(&mut self) -> f32;
+
+    /// Returns false if the document `key` cannot be a hit. It runs before the document is scored.
+    fn is_allowed(&self, key: u32) -> bool;
+
+    /// Offers a document. It can be offered twice, with the same score.
+    fn submit_hit(&mut self, key: u32, score: f32);
+}
+
+/// Computes scores in integer *units*. Their sums are exact, so a document's score does not depend
+/// on the order in which a search visits its terms.
+#[derive(Clone, Copy)]
+pub(super) struct TermScorer {
+    /// In units.
+    weight: f32,
+    impacts: ImpactFunction,
+}
+
+impl TermScorer {
+    /// Returns at least one unit, so that every document with a term has a positive score.
+    #[inline]
+    pub fn convert_impact(self, impact: f32) -> u32 {
+        (self.weight * impact) as u32 + 1
+    }
+
+    #[inline]
+    pub fn compute_units(self, frequency: u32, length: u16) -> u32 {
+        self.convert_impact(self.impacts.compute(frequency, length))
+    }
+}
+
+struct QueryTerm {
+    hash: u64,
+    match_count: usize,
+    weight: f32,
+}
+
+/// A query with the statistics and the postings of its terms.
+pub struct Bm25Query<'a> {
+    reader: &'a TextReader,
+    terms: Vec<QueryTerm>,
+    /// The index of a segment, the index of a term and its postings there, ordered by segment.
+    lists: Vec<(usize, usize, PostingList<'a>)>,
+    /// The indexes of the documents in the tail that have a term.
+    tail_matches: Vec<usize>,
+    impacts: ImpactFunction,
+    /// The score of one unit, which is a power of two.
+    unit_score: f32,
+    has_rare_code: bool,
+}
+
+impl<'a> Bm25Query<'a> {
+    /// Looks `terms` up.
+    pub fn new(reader: &'a TextReader, terms: &TermSet) -> Self {
+        Self::with_code_boost(reader, terms, 1.0)
+    }
+
+    /// Looks `terms` up for a [hybrid](crate::hybrid) search, in which rare codes weigh more.
+    pub fn with_boosted_codes(reader: &'a TextReader, terms: &TermSet) -> Self {
+        Self::with_code_boost(reader, terms, RARE_CODE_BOOST)
+    }
+
+    fn with_code_boost(reader: &'a TextReader, terms: &TermSet, code_boost: f32) -> Self {
+        let mut query_terms = Vec::from_iter(terms.iter().map(|text| QueryTerm {
+            hash: hash_term(reader.hash_seed, text),
+            match_count: 0,
+            weight: 0.0,
+        }));
+        let (mut document_count, mut total_length) = (0, 0);
+        let (mut lists, mut tail_matches) = (Vec::new(), Vec::new());
+        for (segment_index, segment) in reader.segments.iter().enumerate() {
+            let subset = reader.subsets.get(segment_index);
+            document_count += subset.map_or(segment.nonempty_count, |subset| subset.nonempty_count);
+            total_length += subset.map_or(segment.total_length, |subset| subset.total_length);
+            for (term_index, term) in query_terms.iter_mut().enumerate() {
+                if let Some(list) = segment.find_list(term.hash) {
+                    match subset {
+                        None => term.match_count += list.len(),
+                        Some(subset) => {
+                            Cursor::new(list).visit_range(0, END_ORDINAL, |ordinal, _| {
+                                term.match_count += usize::from(subset.is_member[ordinal as usize]);
+                            })
+                        }
+                    }
+                    lists.push((segment_index, term_index, list));
+                }
+            }
+        }
+        for (index, (_, document)) in reader.tail.iter().enumerate() {
+            document_count += usize::from(document.length > 0);
+            total_length += u64::from(document.length);
+            for term in &mut query_terms {
+                if document.find_frequency(term.hash).is_some() {
+                    term.match_count += 1;
+                    tail_matches.push(index);
+                }
+            }
+        }
+        tail_matches.dedup();
+        let mut has_rare_code = false;
+        for (term, text) in query_terms.iter_mut().zip(terms.iter()) {
+            let ratio = (document_count as f64 + 1.0) / (term.match_count as f64 + 0.5);
+            term.weight = (K1 + 1.0) * ratio.ln() as f32;
+            if is_rare_code(text, term.match_count, document_count) {
+                term.weight *= code_boost;
+                has_rare_code = true;
+            }
+        }
+        // Every score is below 2^24 units, so float32 represents it exactly.
+        let total_weight: f32 = query_terms.iter().map(|term| term.weight).sum();
+        Self {
+            reader,
+            terms: query_terms,
+            lists,
+            has_rare_code,
+            tail_matches,
+            impacts: ImpactFunction::new(total_length, document_count),
+            unit_score: (total_weight.log2().ceil() - 23.0).exp2(),
+        }
+    }
+
+    /// Returns whether a term is a code that few documents have.
+    pub fn has_rare_code(&self) -> bool {
+        self.has_rare_code
+    }
+
+    /// Returns `score` relative to that of a document of mean length that has each term once.
+    pub fn compute_coverage(&self, score: f32) -> f32 {
+        let total_weight: f32 = self.terms.iter().map(|term| term.weight).sum();
+        score * (K1 + 1.0) / total_weight
+    }
+
+    /// Returns the number of postings of the terms, which bounds the cost of a search.
+    pub fn count_postings(&self) -> usize {
+        let lengths = self.lists.iter().map(|(_, _, list)| list.len());
+        lengths.sum::<usize>() + self.tail_matches.len()
+    }
+
+    /// Returns the score of `document`, which need not be in the index. It is zero without a query term.
+    pub fn score_document(&self, document: &Document) -> f32 {
+        let units = self.terms.iter().filter_map(|term| {
+            let frequency = document.find_frequency(term.hash)?;
+            Some(
+                self.get_scorer(term)
+                    .compute_units(frequency, document.length),
+            )
+        });
+        units.sum::<u32>() as f32 * self.unit_score
+    }
+
+    /// Offers `sink` every allowed document that has a query term and exceeds its threshold.
+    pub fn search(&self, sink: &mut impl HitSink) {
+        let mut window = WindowScores::default();
+        for lists in self.lists.chunk_by(|left, right| left.0 == right.0) {
+            let segment = &*self.reader.segments[lists[0].0];
+            let search = SegmentSearch {
+                segment,
+                impact_ratio: self
+                    .impacts
+                    .compute_max_ratio(segment.get_impact_function()),
+                unit_score: self.unit_score,
+            };
+            let terms = lists
+                .iter()
+                .map(|&(_, term_index, list)| (self.get_scorer(&self.terms[term_index]), list));
+            search.run(terms, &mut window, sink);
+        }
+        for &index in &self.tail_matches {
+            let (key, document) = &self.reader.tail[index];
+            let score = self.score_document(document);
+            if score > sink.get_threshold() && sink.is_allowed(*key) {
+                sink.submit_hit(*key, score);
+            }
+        }
+    }
+
+    fn get_scorer(&self, term: &QueryTerm) -> TermScorer {
+        TermScorer {
+            weight: term.weight / self.unit_score,
+            impacts: self.impacts,
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Posting lists: the documents of a segment that have a term, by ascending ordinal.
+//!
+//! A list consists of bit-packed blocks of 128 postings, and a remainder of plain ones.
+
+use bitpacking::{BitPacker, BitPacker4x};
+use bytemuck::{Pod, Zeroable};
+
+pub(super) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+/// The ordinal of a cursor that has passed its last posting.
+pub(super) const END_ORDINAL: u32 = u32::MAX;
+
+/// An ordinal of 24 bits, followed by the term's frequency in that document.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct Posting(u32);
+
+impl Posting {
+    pub const MAX_ORDINAL_COUNT: usize = 1 << 24;
+
+    #[inline]
+    pub fn new(ordinal: u32, frequency: u32) -> Self {
+        Self(ordinal << 8 | frequency)
+    }
+
+    #[inline]
+    pub fn get_ordinal(self) -> u32 {
+        self.0 >> 8
+    }
+
+    #[inline]
+    pub fn get_frequency(self) -> u32 {
+        self.0 & 0xff
+    }
+}
+
+/// Describes [`BLOCK_LENGTH`] postings, so that a search can skip them without decoding.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Block {
+    last_ordinal: u32,
+    /// The start of the packed ordinal gaps, which the packed frequencies follow.
+    byte_offset: u32,
+    max_impact: f32,
+    ordinal_bits: u8,
+    frequency_bits: u8,
+    padding: [u8; 2],
+}
+
+impl Block {
+    /// Appends `postings` to `bytes`. `previous` is the block before them in their list.
+    pub fn encode(
+        postings: &[Posting; BLOCK_LENGTH],
+        previous: Option<Self>,
+        max_impact: f32,
+        bytes: &mut Vec<u8>,
+    ) -> Self {
+        let packer = BitPacker4x::new();
+        let base = previous.map(|block| block.last_ordinal);
+        let ordinals = postings.map(Posting::get_ordinal);
+        let frequencies = postings.map(Posting::get_frequency);
+        let block = Self {
+            last_ordinal: ordinals[BLOCK_LENGTH - 1],
+            byte_offset: u32::try_from(bytes.len()).expect("a segment is below 4 GiB"),
+            max_impact,
+            ordinal_bits: packer.num_bits_strictly_sorted(base, &ordinals),
+            frequency_bits: packer.num_bits(&frequencies),
+            padding: [0; 2],
+        };
+        let buffer = &mut [0; BLOCK_LENGTH * size_of::<u32>()];
+        let size = packer.compress_strictly_sorted(base, &ordinals, buffer, block.ordinal_bits);
+        bytes.extend_from_slice(&buffer[..size]);
+        let size = packer.compress(&frequencies, buffer, block.frequency_bits);
+        bytes.extend_from_slice(&buffer[..size]);
+        block
+    }
+}
+
+/// The postings of one term in one segment.
+#[derive(Clone, Copy)]
+pub(super) struct PostingList<'a> {
+    pub blocks: &'a [Block],
+    /// The packed postings of the whole segment.
+    pub bytes: &'a [u8],
+    pub remainder: &'a [Posting],
+    pub max_impact: f32,
+}
+
+impl PostingList<'_> {
+    pub fn len(&self) -> usize {
+        self.blocks.len() * BLOCK_LENGTH + self.remainder.len()
+    }
+}
+
+/// Moves forward through a [`PostingList`].
+pub(super) struct Cursor<'a> {
+    list: PostingList<'a>,
+    packer: BitPacker4x,
+    /// The first block that is neither decoded nor skipped. The remainder counts as the last block.
+    next_block: usize,
+    /// The current posting and the end, in `ordinals` and `frequencies`.
+    position: usize,
+    length: usize,
+    decoded_max_impact: f32,
+    /// Padded with [`END_ORDINAL`].
+    ordinals: [u32; BLOCK_LENGTH],
+    frequencies: [u32; BLOCK_LENGTH],
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(list: PostingList<'a>) -> Self {
+        Self {
+            list,
+            packer: BitPacker4x::new(),
+            next_block: 0,
+            position: 0,
+            length: 0,
+            decoded_max_impact: 0.0,
+            ordinals: [END_ORDINAL; BLOCK_LENGTH],
+            frequencies: [0; BLOCK_LENGTH],
+        }
+    }
+
+    /// Moves to the first posting at or after `target`, and returns its ordinal or [`END_ORDINAL`].
+    /// `target` must not be below that of an earlier call.
+    #[inline]
+    pub fn seek(&mut self, target: u32) -> u32 {
+        if !self.has_decoded(target) {
+            self.skip_blocks(target);
+            if !(self.decode_next_block() && self.has_decoded(target)) {
+                self.length = 0;
+                return END_ORDINAL;
+            }
+        }
+        if self.ordinals[self.position] < target {
+            self.position = self.ordinals.partition_point(|&ordinal| ordinal < target);
+        }
+        self.ordinals[self.position]
+    }
+
+    /// Returns the frequency of the posting that [`seek`](Self::seek) found.
+    #[inline]
+    pub fn get_frequency(&self) -> u32 {
+        self.frequencies[self.position]
+    }
+
+    /// Passes the ordinal and the frequency of each posting in `start..end` to `visit`.
+    #[inline]
+    pub fn visit_range(&mut self, start: u32, end: u32, visit: impl FnMut(u32, u32)) {
+        self.visit_blocks(start, end, |_| true, visit);
+    }
+
+    /// Like [`visit_range`](Self::visit_range), but may skip a block unless `is_needed` holds for its highest impact.
+    #[inline]
+    pub fn visit_blocks(
+        &mut self,
+        mut start: u32,
+        end: u32,
+        is_needed: impl Fn(f32) -> bool,
+        mut visit: impl FnMut(u32, u32),
+    ) {
+        while start < end {
+            if !self.has_decoded(start) {
+                self.skip_blocks(start);
+                if let Some(block) = self.list.blocks.get(self.next_block)
+                    && !is_needed(block.max_impact)
+                {
+                    start = block.last_ordinal + 1;
+                    continue;
+                }
+            }
+            if self.seek(start) >= end {
+                return;
+            }
+            let range = self.position..self.ordinals.partition_point(|&ordinal| ordinal < end);
+            start = self.ordinals[self.length - 1] + 1;
+            let frequencies = &self.frequencies[range.clone()];
+            for (&ordinal, &frequency) in self.ordinals[range].iter().zip(frequencies) {
+                visit(ordinal, frequency);
+            }
+        }
+    }
+
+    /// Returns an upper bound of the impacts in `start..end`, without decoding. Like a `target`,
+    /// `start` must not decrease.
+    #[inline]
+    pub fn find_max_impact(&mut self, start: u32, end: u32) -> f32 {
+        let mut max_impact = 0.0_f32;
+        if self.has_decoded(start) {
+            if self.seek(start) >= end {
+                return 0.0;
+            }
+            max_impact = self.decoded_max_impact;
+            if self.has_decoded(end - 1) {
+                return max_impact;
+            }
+        }
+        self.skip_blocks(start);
+        let Some(blocks) = self.list.blocks.get(self.next_block..) else {
+            return max_impact;
+        };
+        for block in blocks {
+            max_impact = max_impact.max(block.max_impact);
+            if block.last_ordinal >= end - 1 {
+                return max_impact;
+            }
+        }
+        match self.list.remainder.first() {
+            Some(first) if first.get_ordinal() < end => self.list.max_impact,
+            _ => max_impact,
+        }
+    }
+
+    /// Returns whether a decoded posting is at or after `target`.
+    #[inline]
+    fn has_decoded(&self, target: u32) -> bool {
+        self.length > 0 && self.ordinals[self.length - 1] >= target
+    }
+
+    #[inline]
+    fn skip_blocks(&mut self, target: u32) {
+        let is_before = |block: &Block| block.last_ordinal < target;
+        while self.list.blocks.get(self.next_block).is_some_and(is_before) {
+            self.next_block += 1;
+        }
+    }
+
+    /// Returns false if there is no further block.
+    fn decode_next_block(&mut self) -> bool {
+        let Some((earlier_blocks, blocks)) = self.list.blocks.split_at_checked(self.next_block)
+        else {
+            return false;
+        };
+        if let Some(block) = blocks.first() {
+            let base = earlier_blocks.last().map(|block| block.last_ordinal);
+            let (packer, ordinals) = (self.packer, &mut self.ordinals);
+            let bytes = &self.list.bytes[block.byte_offset as usize..];
+            let size = packer.decompress_strictly_sorted(base, bytes, ordinals, block.ordinal_bits);
+            packer.decompress(&bytes[size..], &mut self.frequencies, block.frequency_bits);
+            (self.length, self.decoded_max_impact) = (BLOCK_LENGTH, block.max_impact);
+        } else {
+            for (index, posting) in self.list.remainder.iter().enumerate() {
+                self.ordinals[index] = posting.get_ordinal();
+                self.frequencies[index] = posting.get_frequency();
+            }
+            self.length = self.list.remainder.len();
+            self.ordinals[self.length..].fill(END_ORDINAL);
+            self.decoded_max_impact = self.list.max_impact;
+        }
+        self.next_block += 1;
+        self.position = 0;
+        true
+    }
+}

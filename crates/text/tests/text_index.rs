@@ -1,0 +1,155 @@
+//! Compares the index with a direct evaluation of BM25, while documents come and go.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rand::prelude::*;
+use tidegate_text::{Bm25Query, Document, HitSink, Segment, TermSet, TextIndex};
+
+struct TopScores {
+    k: usize,
+    key_divisor: u32,
+    /// Best first.
+    hits: Vec<(u32, f32)>,
+}
+
+impl HitSink for TopScores {
+    fn get_threshold(&mut self) -> f32 {
+        self.hits.get(self.k - 1).map_or(0.0, |hit| hit.1)
+    }
+
+    fn is_allowed(&self, key: u32) -> bool {
+        key.is_multiple_of(self.key_divisor)
+    }
+
+    fn submit_hit(&mut self, key: u32, score: f32) {
+        let index = self.hits.partition_point(|hit| hit.1 >= score);
+        self.hits.insert(index, (key, score));
+        self.hits.truncate(self.k);
+    }
+}
+
+fn find_hits(query: &Bm25Query<'_>, k: usize, key_divisor: u32) -> Vec<(u32, f32)> {
+    let hits = Vec::new();
+    let mut sink = TopScores {
+        k,
+        key_divisor,
+        hits,
+    };
+    query.search(&mut sink);
+    sink.hits
+}
+
+/// Draws words with Zipf-like frequencies.
+fn generate_text(random: &mut StdRng, word_count: usize) -> String {
+    let generate_word = |_| format!("w{} ", 3_000_f32.powf(random.random()) as u32);
+    (0..word_count).map(generate_word).collect()
+}
+
+#[test]
+fn scores_follow_the_bm25_formula() {
+    let index = TextIndex::new(None);
+    let texts = [
+        "refund refund order",
+        "order",
+        "",
+        "late order for a refund",
+    ];
+    let documents = Vec::from_iter(
+        (0..).zip(texts.map(|text| Arc::new(Document::new(index.get_hash_seed(), [text])))),
+    );
+    index.insert(Segment::build(&documents[..3]));
+    let reader = index.open_reader(documents[3..].to_vec());
+    let query = Bm25Query::new(&reader, &TermSet::new("Refund absent"));
+    let compute_score = |frequency: f32, length: f32| {
+        let idf = (1.0_f32 + (3.0 - 2.0 + 0.5) / (2.0 + 0.5)).ln();
+        idf * frequency * 2.2 / (frequency + 1.2 * (0.25 + 0.75 * length / 3.0))
+    };
+    let expected_hits = [(0, compute_score(2.0, 3.0)), (3, compute_score(1.0, 5.0))];
+    let hits = find_hits(&query, 10, 1);
+    assert_eq!(hits.len(), 2);
+    for (hit, expected) in hits.iter().zip(expected_hits) {
+        assert!(
+            hit.0 == expected.0 && (hit.1 - expected.1).abs() < 1e-5,
+            "{hit:?}"
+        );
+    }
+}
+
+fn check_queries(index: &TextIndex, rows: &BTreeMap<u32, (String, Document)>, random: &mut StdRng) {
+    let reader = index.open_reader(Vec::new());
+    for word_count in [1, 1, 2, 2, 3, 5, 12, 40] {
+        let terms = TermSet::new(&generate_text(random, word_count));
+        let mut keys = reader.find_matches(&terms);
+        keys.sort_unstable();
+        let matches = rows.iter().filter(|(_, row)| terms.is_contained_in(&row.0));
+        assert_eq!(keys, Vec::from_iter(matches.map(|(&key, _)| key)));
+        assert!(keys.len() <= reader.get_max_match_count(&terms));
+
+        let query = Bm25Query::new(&reader, &terms);
+        for (k, key_divisor) in [(1, 1), (10, 1), (10, 50), (300, 2)] {
+            let allowed_rows = rows.iter().filter(|(key, _)| *key % key_divisor == 0);
+            let mut expected =
+                Vec::from_iter(allowed_rows.map(|(_, row)| query.score_document(&row.1)));
+            expected.retain(|&score| score > 0.0);
+            expected.sort_by(|left, right| right.total_cmp(left));
+            expected.truncate(k);
+            let hits = find_hits(&query, k, key_divisor);
+            assert_eq!(Vec::from_iter(hits.iter().map(|hit| hit.1)), expected);
+            for (key, score) in hits {
+                assert_eq!(query.score_document(&rows[&key].1), score);
+            }
+        }
+    }
+}
+
+#[test]
+fn searches_are_exact_while_keys_are_reused_and_segments_merge() {
+    let (index, is_finished) = (TextIndex::new(None), AtomicBool::new(false));
+    let update_and_check = || {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut rows = BTreeMap::new();
+        for round in 1..=120 {
+            let key_count = random.random_range(1..600);
+            let keys = rand::seq::index::sample(&mut random, 20_000, key_count);
+            let keys = Vec::from_iter(keys.iter().map(|key| key as u32));
+            index.remove(
+                keys.iter()
+                    .copied()
+                    .filter(|key| rows.remove(key).is_some()),
+            );
+            // The mean length differs between segments, so their bounds need conversion.
+            let max_length = [4, 60, 15][round / 10 % 3];
+            let inserted_keys = &keys[key_count / 8..];
+            for &key in inserted_keys {
+                let word_count = random.random_range(0..max_length);
+                let text = generate_text(&mut random, word_count);
+                rows.insert(
+                    key,
+                    (text.clone(), Document::new(index.get_hash_seed(), [text])),
+                );
+            }
+            let batch = Vec::from_iter(inserted_keys.iter().map(|key| (*key, &rows[key].1)));
+            index.insert(Segment::build(&batch));
+            if round % 10 == 0 {
+                check_queries(&index, &rows, &mut random);
+            }
+        }
+        index.remove(rows.into_keys());
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                index.compact();
+                std::thread::yield_now();
+            }
+        });
+        let result = scope.spawn(update_and_check).join();
+        is_finished.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+    while index.compact() {}
+    let max_ordinal_bytes = 2 * 20_000 * size_of::<u32>();
+    assert!(index.get_memory_bytes() <= max_ordinal_bytes);
+}

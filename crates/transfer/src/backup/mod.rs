@@ -1,0 +1,361 @@
+//! `tidegate backup`, and the format of a backup.
+//!
+//! A backup is one checksummed file, whose byte stream is the length-delimited messages of one or more
+//! dumps, its *segments*. Each has the rows that the base backup and the earlier segments lack. A
+//! segment that has any such predecessor also lists all ids. Only the last segment must be complete,
+//! and the backup has the state at its watermark. See `journal/decisions/rows/incremental-backups.md`.
+
+mod reader;
+mod sink;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse};
+use tidegate_store::file::{FileFormat, FileSummary};
+use uuid::Uuid;
+
+pub(crate) use self::reader::{BackupInput, BackupReader};
+use self::sink::{PartialFile, Sink, Upload};
+use crate::cluster::{Cluster, ClusterArgs};
+use crate::dump::{Dump, copy_messages};
+use crate::dump_message::DumpMessage;
+use crate::output::{Output, OutputReporter};
+use crate::s3::S3Object;
+use crate::stream::{get_output_name, is_stream};
+
+const BACKUP_FORMAT: FileFormat = FileFormat {
+    magic: *b"TGBACKUP",
+    version: 2,
+};
+/// Version 1 has a single segment, without ids.
+const OLDEST_FORMAT_VERSION: u32 = 1;
+
+const FRAME_BYTES: usize = 2 << 20;
+/// The state for `--resume` is saved whenever the backup has doubled, within these distances.
+const MIN_SAVE_INTERVAL_BYTES: u64 = 4 << 20;
+const MAX_SAVE_INTERVAL_BYTES: u64 = 512 << 20;
+/// Bounds the listings that repeated failures add to a backup.
+const MAX_SEGMENT_COUNT: usize = 20;
+/// An interrupted backup waits this long for a node.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The arguments of `tidegate backup`.
+#[derive(Debug, clap::Args)]
+pub struct BackupArgs {
+    /// The file or pipe to write, - for standard output, or s3://BUCKET/KEY
+    target: PathBuf,
+    /// Save only the changes since this backup or increment of the same cluster
+    #[arg(long, value_name = "EARLIER")]
+    base: Option<PathBuf>,
+    /// Keep an unfinished backup beside the target, and continue one that is there
+    #[arg(long)]
+    resume: bool,
+    /// Replace the target if it exists
+    #[arg(long)]
+    overwrite: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+/// What the next segment depends on. `--resume` stores it.
+#[derive(Default, Serialize, Deserialize)]
+struct ResumeState {
+    backup_id: String,
+    base_id: String,
+    /// The cluster id and the epoch of the base or of the first segment.
+    history: Option<(u64, u32)>,
+    /// By collection id: the backup or its base has every live row through this timestamp.
+    saved_timestamps: BTreeMap<u64, u64>,
+    summary: FileSummary,
+    /// Only for S3.
+    upload_id: String,
+    part_ids: Vec<String>,
+}
+
+impl ResumeState {
+    /// Only the first header of `base` is read. If it has later segments, the increment repeats their rows.
+    fn from_base(base: Option<&Path>) -> Result<Self> {
+        let backup_id = Uuid::now_v7().to_string();
+        let Some(base) = base else {
+            return Ok(Self {
+                backup_id,
+                ..Self::default()
+            });
+        };
+        let BackupReader { header, name, .. } = BackupInput::open(base)?.read_header()?;
+        ensure!(
+            header.cluster_id != 0,
+            "{} is from a release before 0.4; take a full backup",
+            name.display()
+        );
+        let ids = header.collections.iter().map(|collection| collection.id);
+        Ok(Self {
+            backup_id,
+            history: Some((header.cluster_id, header.epoch)),
+            saved_timestamps: ids.map(|id| (id, header.watermark)).collect(),
+            base_id: header.backup_id,
+            ..Self::default()
+        })
+    }
+
+    /// After a forced recovery, a row that is older than the saved timestamp can be live again.
+    fn check_history(&mut self, header: &DumpHeader) -> Result<()> {
+        let (cluster_id, epoch) = *self
+            .history
+            .get_or_insert((header.cluster_id, header.epoch));
+        ensure!(
+            cluster_id == header.cluster_id,
+            "the earlier backup is of cluster {cluster_id:016x}, not {:016x}; start a full backup",
+            header.cluster_id
+        );
+        ensure!(
+            epoch == header.epoch,
+            "the cluster has had a forced recovery since the earlier backup; start a full backup"
+        );
+        Ok(())
+    }
+}
+
+struct BackupWriter {
+    sink: Box<dyn Sink>,
+    /// The context of an error of `sink`.
+    error_context: String,
+    state: ResumeState,
+    /// The end of the backup, which `sink` has yet to take.
+    chunk: Vec<u8>,
+    saved_bytes: u64,
+    written_row_count: u64,
+}
+
+impl BackupWriter {
+    fn append_message(&mut self, bytes: &[u8]) {
+        let length = (bytes.len() as u32).to_le_bytes();
+        for payload in [&length[..]].into_iter().chain(bytes.chunks(FRAME_BYTES)) {
+            self.state.summary.encode_frame(payload, &mut self.chunk);
+        }
+    }
+
+    fn write_message(&mut self, collection_id: u64, message: &DumpMessage) -> Result<()> {
+        self.append_message(&message.bytes);
+        self.written_row_count += message.outline.rows.len() as u64;
+        if let Some(row) = message.outline.rows.last() {
+            // The next message may have further rows of the same write.
+            let timestamp = row.commit_timestamp - 1;
+            self.state.saved_timestamps.insert(collection_id, timestamp);
+        }
+        if self.chunk.len() < self.sink.get_chunk_bytes() {
+            return Ok(());
+        }
+        self.sink.write_chunk(&mut self.chunk)?;
+        let interval = self
+            .saved_bytes
+            .clamp(MIN_SAVE_INTERVAL_BYTES, MAX_SAVE_INTERVAL_BYTES);
+        if self.can_continue() && self.state.summary.size_bytes >= self.saved_bytes + interval {
+            self.saved_bytes = self.state.summary.size_bytes;
+            self.sink.save_state(&mut self.state)?;
+        }
+        Ok(())
+    }
+
+    /// A node before release 0.4 sends no cluster id, and its rows in no order.
+    fn can_continue(&self) -> bool {
+        self.state
+            .history
+            .is_some_and(|(cluster_id, _)| cluster_id != 0)
+    }
+
+    fn create_request(&self) -> DumpRequest {
+        DumpRequest {
+            base_timestamps: self.state.saved_timestamps.clone().into_iter().collect(),
+            include_listing: self.state.history.is_some(),
+            ..DumpRequest::default()
+        }
+    }
+
+    /// Writes `dump` as a segment, and returns its header.
+    fn write_segment(
+        &mut self,
+        mut dump: Dump<'_>,
+        reporter: &OutputReporter,
+    ) -> Result<DumpHeader> {
+        self.state.check_history(&dump.header)?;
+        let header = DumpHeader {
+            backup_id: self.state.backup_id.clone(),
+            base_id: self.state.base_id.clone(),
+            ..dump.header.clone()
+        };
+        let message = DumpResponse {
+            header: Some(header.clone()),
+            ..DumpResponse::default()
+        };
+        self.append_message(&message.encode_to_vec());
+        copy_messages(
+            reporter.create_progress_bar(dump.validator.count_remaining_rows()),
+            || dump.receive_message(),
+            |message| {
+                let collection = &header.collections[message.outline.collection_index as usize];
+                self.write_message(collection.id, &message)
+                    .with_context(|| self.error_context.clone())
+            },
+        )?;
+        Ok(header)
+    }
+
+    /// Writes segments until one is complete, and returns its header.
+    fn write_segments(
+        &mut self,
+        cluster: &Cluster,
+        reporter: &OutputReporter,
+    ) -> Result<DumpHeader> {
+        let mut dump = Dump::open(cluster, &cluster.urls, &self.create_request())?;
+        for _ in 1..MAX_SEGMENT_COUNT {
+            match self.write_segment(dump, reporter) {
+                Err(error) if is_retryable(&error) && self.can_continue() => {
+                    reporter
+                        .print_summary(format_args!("{error:#}; continuing at a new watermark"));
+                    dump = reopen_dump(cluster, &self.create_request())?;
+                }
+                result => return result,
+            }
+        }
+        self.write_segment(dump, reporter)
+    }
+
+    /// Returns the size of the backup.
+    fn commit(mut self) -> Result<u64> {
+        self.state.summary.encode_frame(&[], &mut self.chunk);
+        self.sink.write_chunk(&mut self.chunk)?;
+        self.sink.commit()?;
+        Ok(self.state.summary.size_bytes)
+    }
+}
+
+fn is_retryable(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<tidegate_core::Error>();
+    error.is_some_and(|error| error.code.is_retryable())
+}
+
+/// Opens a dump on any member, waiting up to [`RECONNECT_TIMEOUT`] for one.
+fn reopen_dump<'a>(cluster: &'a Cluster, request: &DumpRequest) -> Result<Dump<'a>> {
+    let mut urls = cluster.urls.clone();
+    for (_, connection) in cluster.client.list_members() {
+        if !urls.iter().any(|url| url == connection.get_url()) {
+            urls.push(connection.get_url().to_owned());
+        }
+    }
+    let deadline = Instant::now() + RECONNECT_TIMEOUT;
+    loop {
+        match Dump::open(cluster, &urls, request) {
+            Err(error) if is_retryable(&error) && Instant::now() < deadline => {
+                cluster
+                    .run_until_interrupt(async { tokio::time::sleep(RECONNECT_INTERVAL).await })?;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// The destination of a backup, with the state of an unfinished one there.
+struct Target {
+    sink: Box<dyn Sink>,
+    earlier_state: Option<ResumeState>,
+    reporter: OutputReporter,
+}
+
+fn open_target(args: &BackupArgs) -> Result<(Target, Cluster)> {
+    let object = S3Object::from_location(&args.target)?;
+    if object.is_none() && !args.resume {
+        let (output, cluster) =
+            Output::create_with_cluster(&args.target, args.overwrite, &args.cluster)?;
+        output.refuse_terminal()?;
+        let target = Target {
+            reporter: output.create_reporter()?,
+            sink: Box::new(output),
+            earlier_state: None,
+        };
+        return Ok((target, cluster));
+    }
+    ensure!(
+        !is_stream(&args.target),
+        "--resume needs a file or an s3:// URL, not a stream"
+    );
+    let cluster = Cluster::connect(&args.cluster)?;
+    let (sink, earlier_state): (Box<dyn Sink>, _) = match object {
+        Some(object) => {
+            let (upload, state) = Upload::open(object, args.overwrite, args.resume)
+                .with_context(|| format!("cannot create {}", args.target.display()))?;
+            (Box::new(upload), state)
+        }
+        None => {
+            let (file, state) = PartialFile::open(&args.target, args.overwrite)?;
+            (Box::new(file), state)
+        }
+    };
+    cluster.catch_interrupts()?;
+    let reporter = OutputReporter::UNRESTRICTED;
+    Ok((
+        Target {
+            sink,
+            earlier_state,
+            reporter,
+        },
+        cluster,
+    ))
+}
+
+/// Saves all collections, or their changes since a base, at one watermark that covers every acknowledged write.
+pub fn run_backup(args: BackupArgs) -> Result<()> {
+    let (start, name) = (Instant::now(), get_output_name(&args.target).display());
+    let get_identity = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    ensure!(
+        is_stream(&args.target)
+            || args.base.as_deref().map(get_identity) != Some(get_identity(&args.target)),
+        "{name} is also --base, without which the increment could not be restored"
+    );
+    let (mut state, mut chunk) = (ResumeState::from_base(args.base.as_deref())?, Vec::new());
+    let (
+        Target {
+            sink,
+            earlier_state,
+            reporter,
+        },
+        cluster,
+    ) = open_target(&args)?;
+    if let Some(earlier) = earlier_state {
+        ensure!(
+            earlier.base_id == state.base_id,
+            "the unfinished backup has another --base; delete {name}.resume to start again"
+        );
+        reporter.print_summary(format_args!(
+            "continuing after {} bytes",
+            earlier.summary.size_bytes
+        ));
+        state = earlier;
+    } else {
+        state.summary = FileSummary::encode_header(BACKUP_FORMAT, &mut chunk);
+    }
+    let mut writer = BackupWriter {
+        sink,
+        error_context: format!("cannot write {name}"),
+        saved_bytes: state.summary.size_bytes,
+        state,
+        chunk,
+        written_row_count: 0,
+    };
+    let header = writer.write_segments(&cluster, &reporter)?;
+    let (row_count, error_context) = (writer.written_row_count, writer.error_context.clone());
+    let size_bytes = writer.commit().context(error_context)?;
+    reporter.print_summary(format_args!(
+        "saved {row_count} rows of {} collections at watermark {} to {name}, {size_bytes} bytes, in {:.1?}",
+        header.collections.len(),
+        header.watermark,
+        start.elapsed()
+    ));
+    Ok(())
+}

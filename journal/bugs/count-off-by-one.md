@@ -1,0 +1,32 @@
+# Bug: one count was too high by one
+
+Status: open, not reproduced
+
+An independent tester (a model) recorded about 10,600 counts under faults, on a build near d430aa46. One was 14,975 instead of 14,974. Its filter was
+`{"$not": {"group": {"$in": [14, 4, 7, 10]}}}`, and a log node of a sharded cluster answered it. That node had loaded an image of the attribute index
+and received a row difference 95 s earlier. The last write at or before the watermark deleted one row. The next write was sent only as the count ended.
+About 120,000 counts of a stress test were right, and no write of the record was unresolved.
+
+**Suspected.** A large count trusts a [column](../../crates/index/src/attribute/column.rs) for the rows that cannot fail the filter. A column would be wrong
+if one run held a slot twice, which a removal from the wrong run can cause. That needs rows that are inserted out of commit order.
+
+**Tried.** A build logged each removal from a run without that slot and each insertion out of order, and asserted that merged runs have distinct slots.
+Three unsharded runs of 150 s, with transfers, crashes, old disks and purges, reported none, and passed the history check.
+Reading the order of the tail's copy and the snapshot, the loads of a lifetime, and the rebuild of a column found no race.
+Three sharded runs of 240 s, with 6,345 counts, also reported none and had no wrong answer. In one, a purge failed on an index node with "Directory not empty", and succeeded when repeated.
+
+**A second examination** found the product at fault, but not the row or the cause.
+
+| Hypothesis | Evidence against it |
+|---|---|
+| The checker's model was wrong | A new node that replayed the record's writes agreed with the model after each of 2,403, and counted 14,974 at that watermark |
+| The count saw a later state | The next state has 14,975 rows, but its write was sent 0.6 ms after the response had arrived |
+| The replica had missed a row in a delete by filter | Each candidate row stayed deleted for over a second, and no checksum differed |
+| The count saw the last delete only in part | That delete named an absent row |
+| The image gave a row the terms of another | We estimate that about ten other counts of that node would have been wrong |
+
+So the error was in the read, and was brief or affected few filters. A wrong byte of a column fits that. Reading the row difference's batches, the save and load of
+images, the backlog's discards, the pins and the cancellation of reads found no way to one.
+
+In a stress test, each write permuted whole attribute objects among the rows, so that each of 6,000 random filters has a constant count. All 207,066 counts
+were right, through 98 loads of images and 22 row differences, with and without shards. So were 10,471 counts of a sharded debug build under the faults of the record.

@@ -1,0 +1,10 @@
+# Bug: a purge on an index node failed with "Directory not empty"
+
+It happened once in three sharded fault runs of 240 s, and the repeated purge succeeded. No release has the bug.
+
+**Cause, found by reading.** A purge deletes the directories of copies that are not in the node's assignments. A new shard map replaces the assignments first, and then
+stops the dropped copies, which still write files meanwhile. A new copy likewise creates its directory just before it is listed.
+
+**Fix.** One lock covers both the change of the assignments and the deletion of directories.
+
+**Test.** None forces the interleaving, which needs a pause inside the node. The sharded fault runs purge during changes of the map.

@@ -1,85 +1,0 @@
-# Bulk load
-
-## Problem
-
-Three replicas on one 32-core machine indexed 3M × 64 rows at about 230,000 rows/s, against a target of 300,000,
-or 3.3 µs a row. The log commits twice that target, so the index was the limit.
-
-Timers around each phase gave these wall times for one replica on 4 cores, in µs a row:
-
-| Phase | Runs on | Time |
-|---|---|---|
-| Planning new rows | Pool | 2.66 |
-| Planning arrivals, for 79,000 new lists | Pool | 1.27 |
-| Planning 40,000 splits | Pool | 1.23 |
-| Planning 417,000 departures | Pool | 0.54 |
-| Placing centroids | Mostly the pool | 0.21 |
-| Applying new rows | Indexer | 0.50 |
-| Applying moves | Indexer | 0.33 |
-| Writing new lists | Indexer | 0.26 |
-| Attribute index | Both | 0.46 |
-
-The profile by function was flat: the scan of centroid codes led with 8%. With 11 threads and 15 µs in the pool, the
-roofline is 1.4 µs, but 4.4 were measured. The difference is 1.5 µs of serial steps, and threads that wait
-between phases: batches of 30 ms made over 8,000 parallel calls, many with only a few tasks for each thread.
-
-## Less work for each row: rejected
-
-Each row changes one setting, in one build of 1.5M × 64 rows. *Effort* is what a search then needs for a recall of
-0.95. Builds differ by about 3% in it. All ran at once on an overloaded machine, so the CPU times are good to about 20%.
-
-| Change | CPU µs a row | Effort | Bytes a row |
-|---|---|---|---|
-| None | 9.9 | 0.91 | 80.3 |
-| 48 candidates for arrivals instead of 96 | 9.1 | 0.97 | 82.1 |
-| 24 candidates | 7.0 | 1.03 | 84.3 |
-| Arrivals must gain 1 standard error | 7.2 | 0.99 | 82.2 |
-| Arrivals must gain 2 | 8.7 | 1.04 | 84.2 |
-| Arrivals from 8 neighbors instead of 24 | 10.0 | 1.04 | 82.6 |
-| Departures above 1.15 instead of 1.06 | 10.0 | 0.93 | 79.6 |
-| 3 iterations of 2-means and 2 power iterations, instead of 6 and 3 | 9.7 | 0.96 | 80.3 |
-| 2 and 1 | 9.7 | 0.97 | 80.4 |
-| An insert scans 4 groups and 6 upper lists, instead of 6 and 12 | 8.5 | 0.94 | 80.2 |
-
-We guessed that most candidates for arrivals were wasted. They are not: every setting that clearly saves time makes
-searches 9% or more dearer. None was kept.
-
-## The same work with less waiting: kept
-
-The first three changes add up in the index alone (`index_benchmark --turnovers 0 --repeats 0`, 3M rows), in three
-alternating runs on 4 reserved cores of a busy machine. Neighboring ranges overlap, so only the sum is a proven gain.
-
-| Change | Rows/s | CPU µs a row |
-|---|---|---|
-| Before | 269,000–297,000 | 10.2–11.1 |
-| Apply each plan of new rows while later ones are computed. They read only centroids, which applying leaves alone. | 288,000–321,000 | 9.8–11.1 |
-| Write new lists on the pool, while the indexer records their rows' locations | 293,000–321,000 | 10.3–11.5 |
-| Prefetch the old entries of rows that move | 321,000–366,000 | 9.5–10.3 |
-
-The fourth change is in the pipeline, and was not timed by itself. When one collection has a backlog of 65,536 rows and
-the others have none, batches take 200 ms instead of 30, and attributes are indexed alongside the vectors. A write to
-another collection can then wait for one such batch before it is indexed.
-
-On a quiet 32-core machine, with three replicas of 11 threads, in three alternating runs (other commits lie between the two):
-
-| Commit | Rows/s | Pool, CPU µs a row | Indexer, CPU µs a row |
-|---|---|---|---|
-| 75021e1 | 174,000, 228,000, 223,000 | 15.1–16.3 | 1.4–1.8 |
-| ba558a1 | 337,000, 379,000, 316,000 | 14.3–15.3 | 1.1–1.2 |
-
-The rate of the new runs falls with the time that the VM's cores waited for the host: 3 s in the best and 25 s in the worst.
-All processes together use about 58 µs a row, so 32 cores allow 550,000 rows/s.
-
-Not built: planning the next batch during the splits of the last. Planning already hides behind applying, and rows
-planned that early would miss the new lists.
-
-## 30M rows
-
-One replica with 32 threads loaded 30M × 64 rows at 304,000 and 413,000 rows/s. In the slower run, the VM's cores waited
-217 s for the host, against 2.5 s. Memory peaked at its final 481 bytes a row. A row cost 25 to 26 µs
-in the pool, against 15 at 3M rows with 11 threads; we did not separate the effects of size and thread count.
-
-The first run then offered 20,000 searches/s over one connection. The replica shed 22% of them while using only 4.4 cores.
-Over 8 connections it served all, at 201 µs each. The likely cause is that a connection's I/O thread keeps searching inline for 10 ms
-of every busy period, and must also hand the other searches to the pool. It was not profiled, and the two runs also
-differ in the host's load.

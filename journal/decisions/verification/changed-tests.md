@@ -1,0 +1,67 @@
+# Review of the tests that the redesigns changed
+
+A developer (a model) who wrote none of these changes read every removed or changed line of a Rust test between 779815f8 and 26b0dbc9.
+Most follow a renamed interface. These changed a limit or the data:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `deletes_make_a_checkpoint_due_that_releases_their_disk_space` | 2.9 MB for 2,000 rows instead of 2.3 MB, after up to four checkpoints instead of one | Accepted, as a cost of [record files](../rows/record-files.md): a record never spans an extra page, and is moved before its file shrinks. 8,000 unreleased rows still fail it. |
+| `a_single_node_loads_its_checkpoint_log_and_indexes` | The first start may insert 1,500 more rows | Accepted. They are the rows of the stored graph, which is rebuilt once. The second start keeps the old limit. |
+| `a_search_keeps_its_recall_while_many_deleted_rows_precede_its_hits` | The promised recall instead of 1.0 | Accepted. The old figure tested the graph's fallback to an exact scan, and went with the graph. |
+| `an_offset_in_every_component_changes_neither_recall_nor_list_lengths` | Mean list length of 115 to 172 instead of 80 to 120 lists | As strict: both ranges span a factor of 1.5. |
+| `one_long_row_does_not_end_a_search_early_under_dot` | A larger fixed scan, on an index without a stopping rule | Weaker as a test of cost. The 5,999 hidden rows still exceed the scan. |
+| `real_searches_that_miss_the_recall_are_reported_and_tighten_the_rule`, `extra_recall_is_reached_by_hard_searches` | 10,000 clusters instead of 3,000 and 300 | Accepted. Each asserts that the lax rule misses, so each needs hard data. The limits are the same. |
+| Five tests of file transfers | Run at cluster version 3 | Accepted. Only that version copies files, and the row difference has tests of its own for resets, restarts and power loss. |
+
+## Later changes
+
+Another developer (a model), who wrote none of them, reviewed these at be353732.
+
+### The shard planner
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_thousand_nodes_join_in_a_few_maps_and_get_replicas_in_their_zones` | 2 shards instead of 10 | Was weaker. It now has both cases. |
+| `uneven_searches_level_out_in_a_large_replica` | The busiest copy is judged among all replicas instead of within one | Weaker, and it hid a cost of [many copies](../shards/many-copies.md): one replica alone now has 1.90 times the mean load on a copy, against the old limit of 1.25. The whole cluster has 1.14. The test now also allows only 1.3 after the loss of any replica. |
+| `hot_shards_get_the_nodes_of_cold_ones_and_keep_them_while_idle` | Two of three cases expect no further copy | Equally exact, of a weaker behavior: spares and second copies no longer relieve a hot shard. |
+| `the_searches_of_saturated_nodes_move_nothing` | Expects 5 and 1 copies instead of 4 and 2 | It checked only the replica that rounds up. It now checks all three. |
+| `a_small_difference_in_searches_moves_nodes_of_only_some_replicas` | 60% of the searches instead of 57% | Accepted. The threshold returned to that of 0.3.0. |
+| `a_short_burst_on_one_shard_moves_nothing`, `nodes_are_reassigned_in_one_replica_at_a_time` | 6 nodes instead of 3 | As strict. With 3 nodes nothing could move any more. |
+| The two tests of the automatic shard count | The counts of the new rule | As strict. `training_adds_shards_only_if_searches_ask_few` went with its feature. |
+
+### Scripts that became Rust tests
+
+Each removed script, except that of the status page, passed on a release build. None was put back, because those with a weaker replacement depend on timing.
+
+| Script | Its replacement | Verdict |
+|---|---|---|
+| `drained_node_stays_leaving_after_restart` | The same steps on processes, without a pause | As strict |
+| `dispute_with_dead_replica_stops_majority` | Three logs in one process, with either survivor | As strict |
+| `one_second_round_trips_stop_writes` | Two logs of three in one process, with a strong read | Stricter in its steps, but **weaker** in time: the write has 40 s instead of 10. |
+| `stalled_leader_disk_goes_unnoticed` | An injected stall | **Weaker:** no real `fsync` blocks, and a refusal of entries stands in for the limit on memory. It adds the handover and the recovery. |
+| `bad_block_after_last_frame_stops_cluster` | A unit test of the log's files | **Weaker:** nothing checks that SIGTERM marks the log as closed, or that the cluster then serves. |
+| `slow_clock_accelerates_timestamps` | A unit test of the clock | Exact, but **weaker:** it does not check that the store passes its cluster version. |
+| `slow_uplink_copies_fail_write` | Unit tests of both clients' decision | **Weaker:** no test has the Python client read a real node's reports on a link that all nodes share. |
+| `import_fails_after_link_slows` | One bulk write on a steadily slow link | **Weaker:** it runs no `import`, and the link never changes. No test covers the new `request_id` after `REQUEST_EXPIRED`. |
+| `deleted_attribute_names_block_indexing` | An engine test that waits for the name's index | As strict, without timing |
+| `status_page_fetches_all_collections` | The page's real requests in Chromium | Stricter |
+| `busy_machine_starves_costly_requests`, `cpu_quota_defeats_idle_priority`, `metrics_scrape_stalls_searches` | Tests of the scheduler, and of the thread that does the work | **Weaker:** only a benchmark measures the latency. |
+
+### Timeouts, data and allowances
+
+| Test | Change | Verdict |
+|---|---|---|
+| `exhausted_node_ignores_deletes` | Waits 120 s instead of 45 | As strict for its bug: 0.3.0 still fails after 120 s. The alarm now ends after 5 s. The index's sweep alone can end it, so only `vacancies.rs` guards the compaction. |
+| `a_hybrid_search_survives_a_change_of_text_attributes` | The client waits 90 s instead of 30 | As strict for its bug, which is an error in the answer. **Weaker** in time: it accepts any answer within the search's 60 s. |
+| `large_batches_stall_during_rebuild` | Its setup waits 180 s instead of 60 | As strict. The checked timeouts are the same. |
+| `a_node_that_is_filled_under_an_rlimit_restarts_and_recovers_by_a_delete` | 32 strings of 250 bytes instead of one of 8,000 | As strict for rows in memory. It no longer covers a node that is filled with long strings. |
+| `schemathesis_checks.py` | Allows four more refusals | As strict for earlier requests: only `group_size` and the new keys can cause them, and `groups.rs` and `keys.rs` test both outcomes. The schema of `scope` could state its rule, and does not. |
+| `.ci/isolate` | Starts a session | No assertion changed, and the exit status still passes through. Tests starve each other less, so CI is a weaker accidental test of overload. |
+| `add_stopped_learner` | Its setup repeats a refused `member add` | As strict. The assertions are unchanged, and the refusal is right when a voter answers late. |
+| `a_node_waits_for_its_peers_and_repairs_records_whose_rows_they_have_updated` | The peers shut down instead of being killed | Judged only by its author: it now always meets the later version, and also counts restarts and checks the logs. |
+
+## A purge on a saturated disk
+
+`keeps_promises_through_interrupted_transfers` failed once, beside a run with 50M rows: its purge had no answer after 90 s. An `fsync` then took 140 to 270 ms.
+The same fault on that disk failed 4 of 8 times in the same way, and other purges took 35 to 49 s. With its files in memory and the same CPU load, all 4 runs passed, and a purge took 2 to 5 s.
+So a purge probably needs over a hundred flushes in sequence; they were not counted. The test was not changed.
