@@ -87,7 +87,8 @@ impl CompiledExpression {
         }
     }
 
-    pub fn matches(&self, attributes: &str) -> bool {
+    /// Adds the work on arrays to `lookup_count`.
+    pub fn matches(&self, attributes: &str, lookup_count: &mut usize) -> bool {
         let mut members = JsonText::new(attributes)
             .iter_members()
             .into_iter()
@@ -112,8 +113,10 @@ impl CompiledExpression {
                 }
             }
             match &mut cache[index] {
-                Attribute::Unread if is_path => nested_cache[index].matches(condition),
-                attribute => attribute.matches(condition),
+                Attribute::Unread if is_path => {
+                    nested_cache[index].matches(condition, lookup_count)
+                }
+                attribute => attribute.matches(condition, lookup_count),
             }
         })
     }
@@ -141,23 +144,23 @@ impl<'a> Attribute<'a> {
     }
 
     #[inline]
-    fn matches(&mut self, condition: &Condition) -> bool {
+    fn matches(&mut self, condition: &Condition, lookup_count: &mut usize) -> bool {
         match self {
             Self::Unread => condition.matches_missing_attribute(),
             _ if matches!(condition, Condition::Exists) => true,
             Self::Text(text) => {
                 *self = match text.iter_elements() {
-                    Some(_) => Self::Array(Array::new(&[*text])),
+                    Some(_) => Self::Array(Array::new(&[*text], lookup_count)),
                     None => RowValue::new(*text).map_or(Self::Incomparable, Self::Scalar),
                 };
-                self.matches(condition)
+                self.matches(condition, lookup_count)
             }
             Self::Texts(texts) => {
-                *self = Self::Array(Array::new(texts));
-                self.matches(condition)
+                *self = Self::Array(Array::new(texts, lookup_count));
+                self.matches(condition, lookup_count)
             }
             Self::Scalar(value) => condition.matches_value(value),
-            Self::Array(array) => array.matches(condition),
+            Self::Array(array) => array.matches(condition, lookup_count),
             Self::Incomparable => false,
         }
     }
@@ -173,7 +176,7 @@ struct Array<'a> {
 }
 
 impl<'a> Array<'a> {
-    fn new(texts: &[JsonText<'a>]) -> Self {
+    fn new(texts: &[JsonText<'a>], lookup_count: &mut usize) -> Self {
         let (mut values, mut array_ranges) = (Vec::new(), SmallVec::new());
         for &text in texts {
             let Some(elements) = text.iter_elements() else {
@@ -188,6 +191,7 @@ impl<'a> Array<'a> {
             );
             array_ranges.extend((range.end == values.len()).then_some(range));
         }
+        *lookup_count += values.len();
         Self {
             array_ranges,
             values,
@@ -196,16 +200,23 @@ impl<'a> Array<'a> {
         }
     }
 
-    fn matches(&mut self, condition: &Condition) -> bool {
+    fn matches(&mut self, condition: &Condition, lookup_count: &mut usize) -> bool {
         let values = &self.values;
         if let Condition::EqualsArray(operands) = condition {
             let mut arrays = self.array_ranges.iter().map(|range| &values[range.clone()]);
-            return arrays.any(|array| are_arrays_equal(array.iter().map(Some), operands));
+            return arrays.any(|array| {
+                let elements = array.iter().inspect(|_| *lookup_count += 1);
+                are_arrays_equal(elements.map(Some), operands)
+            });
         }
         self.pass_count += 1;
         let is_long_list = matches!(condition, Condition::In(keys) if keys.len() > values.len());
         if is_long_list || self.pass_count.min(values.len()) <= SORT_PASS_COUNT {
-            return values.iter().any(|value| condition.matches_value(value));
+            let mut values = values.iter().inspect(|_| *lookup_count += 1);
+            return values.any(|value| condition.matches_value(value));
+        }
+        if let Condition::In(keys) = condition {
+            *lookup_count += keys.len();
         }
         let order = self
             .order

@@ -151,14 +151,15 @@ impl<Name> Expression<Name> {
 
 impl Expression {
     /// Reads `attributes` once for each condition, which is fastest for a few conditions.
-    pub(crate) fn matches(&self, attributes: &str) -> bool {
+    /// Adds the values that it tests to `lookup_count`.
+    pub(crate) fn matches(&self, attributes: &str, lookup_count: &mut usize) -> bool {
         let attributes = JsonText::new(attributes);
         self.evaluate(&mut |name, condition| {
             if name.is_path() {
-                return condition.matches_path(attributes, name);
+                return condition.matches_path(attributes, name, lookup_count);
             }
             match attributes.find_member(name) {
-                Some(value) => condition.matches_text(value),
+                Some(value) => condition.matches_text(value, lookup_count),
                 None => condition.matches_missing_attribute(),
             }
         })
@@ -171,43 +172,45 @@ impl Condition {
         matches!(self, Self::In(operands) if operands.first() == Some(&Scalar::Null))
     }
 
-    fn matches_path(&self, attributes: JsonText<'_>, path: &str) -> bool {
+    fn matches_path(&self, attributes: JsonText<'_>, path: &str, lookup_count: &mut usize) -> bool {
         let mut nested_result = None;
         for (name, value) in attributes.iter_members().into_iter().flatten() {
             if name == path {
-                return self.matches_text(value);
+                return self.matches_text(value, lookup_count);
             }
             if nested_result != Some(true) {
-                let mut is_match = |value| *nested_result.insert(self.matches_text(value));
+                let mut is_match =
+                    |value| *nested_result.insert(self.matches_text(value, lookup_count));
                 has_value_at(path, (&name, value), &mut is_match);
             }
         }
         nested_result.unwrap_or_else(|| self.matches_missing_attribute())
     }
 
-    fn matches_text(&self, text: JsonText<'_>) -> bool {
+    fn matches_text(&self, text: JsonText<'_>, lookup_count: &mut usize) -> bool {
         // Without a typed operand, the JSON scalar suffices and is cheaper to build.
         match self {
             Self::Exists => true,
-            Self::EqualsArray(operands) => text
-                .iter_elements()
-                .is_some_and(|elements| are_arrays_equal(elements.map(RowValue::new), operands)),
-            Self::Match(terms) => text.has_element(|text| {
+            Self::EqualsArray(operands) => text.iter_elements().is_some_and(|elements| {
+                let elements = elements.inspect(|_| *lookup_count += 1);
+                are_arrays_equal(elements.map(RowValue::new), operands)
+            }),
+            Self::Match(terms) => test_elements(text, lookup_count, |text| {
                 text.to_string()
                     .is_some_and(|string| terms.is_contained_in(&string))
             }),
-            Self::In(keys) if !has_typed_key(keys) => text.has_element(|text| {
+            Self::In(keys) if !has_typed_key(keys) => test_elements(text, lookup_count, |text| {
                 text.to_scalar()
                     .is_some_and(|scalar| contains_key(keys, &scalar))
             }),
             Self::Compare(comparison, operand) if operand.typed.is_none() => {
-                text.has_element(|text| {
+                test_elements(text, lookup_count, |text| {
                     text.to_scalar().is_some_and(|scalar| {
                         comparison.accepts_ordering(scalar.compare_within_type(&operand.scalar))
                     })
                 })
             }
-            _ => text.has_element(|text| {
+            _ => test_elements(text, lookup_count, |text| {
                 RowValue::new(text).is_some_and(|value| self.matches_value(&value))
             }),
         }
@@ -229,6 +232,19 @@ impl Condition {
             }
         }
     }
+}
+
+/// Like [`JsonText::has_element`], and adds the calls of `is_match` to `lookup_count`.
+#[inline]
+fn test_elements<'a>(
+    text: JsonText<'a>,
+    lookup_count: &mut usize,
+    is_match: impl Fn(JsonText<'a>) -> bool,
+) -> bool {
+    text.has_element(|element| {
+        *lookup_count += 1;
+        is_match(element)
+    })
 }
 
 #[inline]

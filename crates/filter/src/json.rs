@@ -124,7 +124,7 @@ fn is_separator(byte: u8) -> bool {
 
 /// Returns the offset after the string whose opening quote is at `start`.
 #[inline]
-fn find_string_end(bytes: &[u8], start: usize) -> Option<usize> {
+pub(crate) fn find_string_end(bytes: &[u8], start: usize) -> Option<usize> {
     let mut offset = start + 1;
     loop {
         match bytes.get(offset)? {

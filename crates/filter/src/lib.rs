@@ -24,6 +24,7 @@ pub mod elision;
 mod expression;
 mod group;
 pub mod json;
+mod memory;
 mod parser;
 pub mod path;
 mod projection;
@@ -39,6 +40,7 @@ use std::sync::Arc;
 use compiled::CompiledExpression;
 pub use expression::{Comparison, Condition, Expression};
 pub use group::{GroupAttribute, GroupValue, GroupValues};
+pub use memory::estimate_parsed_bytes;
 pub use parser::{MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS};
 pub use path::AttributeName;
 pub use projection::Projection;
@@ -53,14 +55,18 @@ pub use value::Operand;
 const MAX_UNCOMPILED_CONDITIONS: usize = 3;
 /// Tokenizing ASCII text costs as much as this many passes over it. Other text costs up to 8 times more.
 const PASSES_PER_MATCH: usize = 8;
+/// Decoding one value of an array and testing it, or one binary search in an array.
+const LOOKUP_NANOSECONDS: usize = 40;
 
-/// A parsed filter. Filters that differ only in whitespace are equal.
+/// A parsed filter. Filters that differ only in whitespace are equal, and clones share their memory.
 #[derive(Clone, Debug)]
 pub struct Filter {
-    expression: Expression,
+    expression: Arc<Expression>,
     condition_count: usize,
     /// The most passes over a row's attributes that one test takes.
     pass_count: usize,
+    /// See [`Self::count_operands`].
+    operand_count: usize,
     compiled: Option<Arc<CompiledExpression>>,
 }
 
@@ -90,6 +96,11 @@ impl Filter {
             }
         });
         Self {
+            operand_count: expression.sum_over_conditions(&|condition| match condition {
+                Condition::In(operands) => operands.len().max(1),
+                Condition::EqualsArray(operands) => operands.len().max(1),
+                _ => 1,
+            }),
             pass_count: 1
                 + max_depth.min(MAX_ATTRIBUTES_DEPTH)
                 + array_equality_count
@@ -97,7 +108,7 @@ impl Filter {
             compiled: (condition_count > MAX_UNCOMPILED_CONDITIONS)
                 .then(|| Arc::new(CompiledExpression::new(&expression))),
             condition_count,
-            expression,
+            expression: Arc::new(expression),
         }
     }
 
@@ -123,18 +134,37 @@ impl Filter {
 
     /// Returns whether a row passes. `attributes` is a JSON object without duplicate names.
     pub fn matches(&self, attributes: &str) -> bool {
-        match &self.compiled {
-            Some(compiled) => compiled.matches(attributes),
-            None => self.expression.matches(attributes),
-        }
+        self.match_with_cost(attributes).0
+    }
+
+    /// Like [`matches`](Self::matches), and also returns about the nanoseconds that it took. They
+    /// are computed from the work that was done, so every replica gets the same.
+    #[inline]
+    pub fn match_with_cost(&self, attributes: &str) -> (bool, usize) {
+        let mut lookup_count = 0;
+        let is_match = match &self.compiled {
+            Some(compiled) => compiled.matches(attributes, &mut lookup_count),
+            None => self.expression.matches(attributes, &mut lookup_count),
+        };
+        let cost = self.estimate_cost(attributes.len(), lookup_count);
+        (is_match, cost)
     }
 
     /// Estimates the nanoseconds that [`matches`](Self::matches) takes for a row with
-    /// `attribute_bytes` of attributes, if it evaluates every condition. A byte of a tested array of
-    /// short values can cost 40 times the estimate.
+    /// `attribute_bytes` of attributes, if it evaluates every condition, and looks up each
+    /// operand in an array. Decoding an array of short values can add 20 times its size.
     pub fn estimate_row_cost(&self, attribute_bytes: usize) -> usize {
+        let max_lookup_count = self.condition_count * attribute_bytes / 2;
+        self.estimate_cost(attribute_bytes, self.operand_count.min(max_lookup_count))
+    }
+
+    /// The cost of a condition includes one lookup.
+    #[inline]
+    fn estimate_cost(&self, attribute_bytes: usize, lookup_count: usize) -> usize {
         const CONDITION_NANOSECONDS: usize = 12;
-        attribute_bytes * self.pass_count + CONDITION_NANOSECONDS * self.condition_count
+        attribute_bytes * self.pass_count
+            + CONDITION_NANOSECONDS * self.condition_count
+            + LOOKUP_NANOSECONDS * lookup_count.saturating_sub(self.condition_count)
     }
 
     /// Returns whether the filter is `{}` or reduces to it, and so passes every row.
@@ -200,13 +230,16 @@ impl Filter {
 
     /// Returns the filter that passes the rows that pass both this one and `other`.
     pub fn intersect(&self, other: &Self) -> Self {
-        let operands = vec![self.expression.clone(), other.expression.clone()];
+        let operands = vec![
+            self.get_expression().clone(),
+            other.get_expression().clone(),
+        ];
         Self::new(parser::join_all(operands))
     }
 
     /// Returns the expressions that must all hold.
     fn get_conjuncts(&self) -> &[Expression] {
-        match &self.expression {
+        match self.get_expression() {
             Expression::And(operands) => operands,
             expression => std::slice::from_ref(expression),
         }
@@ -214,12 +247,7 @@ impl Filter {
 
     /// Counts the values that the filter compares with, each of which costs one index lookup.
     pub fn count_operands(&self) -> usize {
-        self.expression
-            .sum_over_conditions(&|condition| match condition {
-                Condition::In(operands) => operands.len().max(1),
-                Condition::EqualsArray(operands) => operands.len().max(1),
-                _ => 1,
-            })
+        self.operand_count
     }
 
     /// Returns whether the filter has a `$match` condition.

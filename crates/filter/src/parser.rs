@@ -205,7 +205,7 @@ fn parse_equality(
         let operand = parse_operand(value, path, version)?;
         return Ok(Condition::In(Arc::new(operand.into_keys().collect())));
     }
-    let mut operands = Vec::new();
+    let mut operands = Vec::with_capacity(count_elements(value));
     parse_operands(value, path, version, |operand| operands.push(operand))?;
     Ok(Condition::EqualsArray(Arc::new(operands)))
 }
@@ -215,7 +215,7 @@ fn parse_membership(
     path: &Path<'_>,
     version: ClusterVersion,
 ) -> Result<Condition> {
-    let mut keys = Vec::new();
+    let mut keys = Vec::with_capacity(count_elements(value));
     parse_operands(value, path, version, |operand| {
         keys.extend(operand.into_keys())
     })?;
@@ -237,6 +237,11 @@ fn parse_match(value: JsonText<'_>, path: &Path<'_>, version: ClusterVersion) ->
 
 fn parse_operand(value: JsonText<'_>, path: &Path<'_>, version: ClusterVersion) -> Result<Operand> {
     Operand::new(value, version).ok_or_else(|| build_type_error(path, SCALAR_TYPES, value))
+}
+
+/// A list that grew would take up to three times its size.
+fn count_elements(value: JsonText<'_>) -> usize {
+    value.iter_elements().map_or(0, Iterator::count)
 }
 
 /// Passes each element of the array `value` to `add_operand`.

@@ -100,7 +100,7 @@ impl Scope {
         {
             let is_satisfied = || {
                 matches!(find_values(JsonText::new(attributes), &name)[..], [value] if value.to_scalar().is_some())
-                    && equality.matches(attributes)
+                    && equality.matches(attributes, &mut 0)
             };
             if is_tested(&name) && !is_satisfied() {
                 let message = format!(

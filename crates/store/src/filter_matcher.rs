@@ -20,7 +20,7 @@ const MAX_LITERAL_COUNT: usize = 4;
 /// Copying a row's attributes takes this many times as long as searching them.
 const SEARCH_COST_DIVISOR: usize = 4;
 
-/// Returns the cost of evaluating `filter` on a row with `attribute_bytes`.
+/// Returns the cost of evaluating all of `filter` on a row with `attribute_bytes`.
 pub(crate) fn estimate_match_cost(filter: &Filter, attribute_bytes: usize) -> Duration {
     Duration::from_nanos(filter.estimate_row_cost(attribute_bytes) as u64)
 }
@@ -62,11 +62,13 @@ impl FilterMatcher {
             literals.iter().any(|literal| literal.find(bytes).is_some())
                 || memchr::memchr(b'\\', bytes).is_some()
         });
-        *budget = budget.saturating_sub(match is_candidate {
-            true => estimate_match_cost(&self.filter, bytes.len()),
-            false => estimate_copy_cost(bytes.len() / SEARCH_COST_DIVISOR),
-        });
-        is_candidate && self.filter.matches(attributes)
+        if !is_candidate {
+            *budget = budget.saturating_sub(estimate_copy_cost(bytes.len() / SEARCH_COST_DIVISOR));
+            return false;
+        }
+        let (is_match, nanoseconds) = self.filter.match_with_cost(attributes);
+        *budget = budget.saturating_sub(Duration::from_nanos(nanoseconds as u64));
+        is_match
     }
 }
 

@@ -5,6 +5,7 @@
 //! here, because the tables and indexes rely on them.
 
 mod cost;
+mod parse_job;
 mod prefetch;
 mod preparation;
 mod scope;

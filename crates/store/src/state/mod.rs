@@ -516,6 +516,7 @@ impl State {
             self.prepared_writes.record_changes(&changes);
             effects.changes.tables.push(changes);
         }
+        self.discard_excess_preparations();
         effects
     }
 

@@ -1,7 +1,8 @@
 //! The transition function for [staged writes](tidegate_core::command::staged).
 //!
 //! Their parts are replicated state, and are kept in the metadata so that checkpoints include them.
-//! Their preparations are local, and lost at a restart.
+//! Their preparations are local, and lost at a restart. One may be discarded at any time, so their
+//! memory has a limit however many writes the log has in progress.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +27,11 @@ const LEASE_DURATION: Duration = Duration::from_secs(30);
 /// A preparation that blocks this many steps of one other write without a step of its own is discarded.
 const MAX_BLOCKED_STEPS: usize = 100;
 
+/// The memory of the filters and scans of all preparations but the largest, which can always complete.
+const MAX_FILTER_MEMORY_BYTES: usize = 64 << 20;
+/// A preparation with a filter counts as at least this, which bounds the scans that each batch extends.
+const MIN_FILTER_MEMORY_BYTES: usize = 64 << 10;
+
 struct PreparedWrite {
     collection: CollectionId,
     /// Decides the meaning of the filters.
@@ -33,6 +39,16 @@ struct PreparedWrite {
     preparation: Preparation,
     /// For each other write, its steps that were blocked since the last step of this one.
     blocked_step_counts: BTreeMap<u128, usize>,
+    /// The sum of the budgets of its steps, which a discard would waste.
+    total_budget: Duration,
+}
+
+impl PreparedWrite {
+    /// Returns `None` if the write has no filter.
+    fn find_charged_bytes(&self) -> Option<usize> {
+        let memory_bytes = self.preparation.get_filter_memory_bytes();
+        (memory_bytes > 0).then(|| memory_bytes.max(MIN_FILTER_MEMORY_BYTES))
+    }
 }
 
 /// The preparations of this replica, by lease key.
@@ -46,6 +62,24 @@ impl PreparedWrites {
         self.0
             .iter_mut()
             .find(|(_, write)| write.collection == collection && write.preparation.has_updates())
+    }
+
+    /// Returns the keys of the preparations with the least work that exceed [`MAX_FILTER_MEMORY_BYTES`].
+    fn list_excess_keys(&self) -> Vec<String> {
+        let mut charges = Vec::from_iter(self.0.iter().filter_map(|(key, write)| {
+            Some((write.find_charged_bytes()?, write.total_budget, key))
+        }));
+        let largest = charges.iter().copied().max();
+        charges.retain(|&charge| Some(charge) != largest);
+        let mut total_bytes: usize = charges.iter().map(|(size_bytes, ..)| size_bytes).sum();
+        let mut keys = Vec::new();
+        while total_bytes > MAX_FILTER_MEMORY_BYTES {
+            let index = (0..charges.len()).min_by_key(|&index| charges[index].1);
+            let (size_bytes, _, key) = charges.swap_remove(index.expect("the total is not zero"));
+            total_bytes -= size_bytes;
+            keys.push(key.clone());
+        }
+        keys
     }
 
     pub fn record_changes(&mut self, changes: &TableChanges) {
@@ -110,8 +144,10 @@ impl State {
                         self.record_blocked_step(write.collection, staged.write_id);
                     }
                     write.blocked_step_counts.clear();
+                    write.total_budget = write.total_budget.saturating_add(budget);
                     let row_bytes = write.preparation.updated_row_bytes;
                     self.prepared_writes.0.insert(key, write);
+                    self.discard_excess_preparations();
                     outcome.progress = progress?;
                     if max_row_bytes.is_some_and(|max_bytes| row_bytes > max_bytes) {
                         outcome.progress = StagingProgress::RowsTooLarge;
@@ -197,6 +233,7 @@ impl State {
                     version,
                     preparation: Preparation::default(),
                     blocked_step_counts: BTreeMap::new(),
+                    total_budget: Duration::ZERO,
                 }),
         )
     }
@@ -252,6 +289,13 @@ impl State {
             self.catalog.metadata.remove_mut(&key);
         }
         self.record_staged_values();
+    }
+
+    /// Must follow whatever extends a preparation. The next step of a discarded one starts again.
+    pub(super) fn discard_excess_preparations(&mut self) {
+        for key in self.prepared_writes.list_excess_keys() {
+            self.discard_prepared_write(&key);
+        }
     }
 
     pub(super) fn discard_prepared_writes(&mut self) {

@@ -5,15 +5,15 @@
 //! however far each has come.
 
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use tidegate_core::command::cost::{MAX_COMMAND_COST, ROW_COST, estimate_update_cost};
 use tidegate_core::command::{AttributeUpdate, StagingProgress, Upsert};
 use tidegate_core::{ClusterVersion, Result, Timestamp};
-use tidegate_scheduler::WorkClass;
+use tidegate_filter::estimate_parsed_bytes;
 
 use super::cost::{estimate_parse_cost, measure_row};
+use super::parse_job::ParseJob;
 use super::scope::iterate_changed_ids;
 use super::update::{compute_attributes, stage_update};
 use super::{WriteFilters, validate_upsert};
@@ -67,7 +67,9 @@ pub(crate) struct Preparation {
     /// The size of the row versions from which `updates` were computed.
     pub updated_row_bytes: usize,
     /// Parses filters that are too long for one step.
-    parser: Option<JoinHandle<Result<WriteFilters>>>,
+    parser: Option<Arc<ParseJob>>,
+    /// The memory of `delete_filter` and `delete_if`, from the start of their parsing.
+    filter_bytes: usize,
     /// The position of the next row to prepare.
     part_index: usize,
     row_index: usize,
@@ -78,6 +80,11 @@ pub(crate) struct Preparation {
 impl Preparation {
     pub fn has_updates(&self) -> bool {
         !self.updates.is_empty()
+    }
+
+    /// Returns the memory of the filters and of the scan, which the size of the write does not bound.
+    pub fn get_filter_memory_bytes(&self) -> usize {
+        self.filter_bytes + self.scan.as_ref().map_or(0, FilterScan::get_memory_bytes)
     }
 
     /// Must receive the slots that each batch inserts into the table.
@@ -156,16 +163,17 @@ impl Preparation {
         first_part: &Arc<[u8]>,
         version: ClusterVersion,
     ) -> Result<Option<Arc<WriteFilters>>> {
-        if let Some(parser) = self.parser.take_if(|parser| parser.is_finished()) {
-            self.filters = Some(Arc::new(parser.join().expect("parsing does not panic")?));
-        } else if self.filters.is_none() && self.parser.is_none() {
-            let part = Arc::clone(first_part);
-            let parse = move || WriteFilters::parse(&decode_part(&part), version);
-            if estimate_parse_cost(&decode_part(first_part)) <= MAX_COMMAND_COST / 16 {
-                self.filters = Some(Arc::new(parse()?));
+        if let Some(parser) = &self.parser {
+            self.filters = parser.get_result().transpose()?;
+        } else if self.filters.is_none() {
+            let part = decode_part(first_part);
+            let texts = part.base.delete_filter.into_iter().chain(part.delete_if);
+            self.filter_bytes = texts.map(estimate_parsed_bytes).sum();
+            if estimate_parse_cost(&part) <= MAX_COMMAND_COST / 16 {
+                self.filters = Some(Arc::new(WriteFilters::parse(&part, version)?));
             } else {
                 // If no thread can start, the next step tries again.
-                self.parser = WorkClass::Ingest.spawn_thread("filter-parse", parse).ok();
+                self.parser = ParseJob::start(Arc::clone(first_part), version);
             }
         }
         Ok(self.filters.clone())

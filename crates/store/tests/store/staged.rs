@@ -417,3 +417,122 @@ fn a_preparation_reports_the_step_that_exceeds_its_row_limit() {
         );
     }
 }
+
+/// Returns the bytes that the calling thread has allocated in `operation` and not freed.
+fn measure_retained_bytes(operation: impl FnOnce()) -> i64 {
+    allocation_counter::measure(operation).bytes_current
+}
+
+#[test]
+fn waiting_scans_have_bounded_memory_and_commit_all_their_matches() {
+    const MATCH_COUNT: u32 = 100_000;
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, MATCH_COUNT, 2);
+    let changes = create_changes(Some(r#"{"value":1}"#), &[]);
+    let retained_bytes = measure_retained_bytes(|| {
+        for write_id in 0..50 {
+            apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+            let progress = run_step(&mut writer, write_id, 1_000_000);
+            assert_eq!(progress, StagingProgress::Complete);
+        }
+    });
+    assert!(retained_bytes < 72 << 20, "{retained_bytes} bytes");
+    for write_id in 0..50 {
+        let outcome = execute_command(&mut writer, &encode_commit(write_id, 1)).unwrap();
+        let expected_count = if write_id == 0 { MATCH_COUNT } else { 1 };
+        assert_eq!(outcome.deleted_count, Some(expected_count));
+        assert_eq!(count_rows(&store), 0);
+        upsert_rows(&mut writer, 0..1, 1, 2);
+    }
+}
+
+#[test]
+fn insertions_do_not_grow_waiting_scans_without_bound() {
+    let (_store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 1, 2);
+    let changes = create_changes(Some(r#"{"value":2}"#), &[]);
+    for write_id in 0..500 {
+        apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+        run_step(&mut writer, write_id, 100);
+    }
+    let retained_bytes = measure_retained_bytes(|| upsert_rows(&mut writer, 0..100_000, 2, 2));
+    assert!(retained_bytes < 96 << 20, "{retained_bytes} bytes");
+    let outcome = execute_command(&mut writer, &encode_commit(0, 1)).unwrap();
+    assert_eq!(outcome.deleted_count, Some(100_000));
+}
+
+#[test]
+fn a_long_scan_completes_beside_scans_that_fill_the_memory() {
+    let (_store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 100_000, 2);
+    let changes = create_changes(Some(r#"{"value":1}"#), &[]);
+    for write_id in 0..60 {
+        apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+    }
+    let is_any_complete = (0..20).any(|_| {
+        (0..60).any(|write_id| run_step(&mut writer, write_id, 400) == StagingProgress::Complete)
+    });
+    assert!(is_any_complete);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_filters_of_aborted_writes_are_not_parsed_concurrently() {
+    let (_store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 1, 2);
+    let filter = format!(r#"{{"value":{{"$in":[{}1]}}}}"#, "2,".repeat(500_000));
+    let changes = create_changes(Some(&filter), &[]);
+    let count_parser_threads = || {
+        let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = tasks.filter_map(|task| std::fs::read(task.path().join("comm")).ok());
+        names.filter(|name| name == b"filter-parse\n").count()
+    };
+    for write_id in 0..20 {
+        apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+        run_step(&mut writer, write_id, 100);
+        apply(&mut writer, &encode_action(write_id, StagedAction::Abort)).unwrap();
+        assert!(count_parser_threads() <= 1);
+    }
+    apply(&mut writer, &encode_part(20, 0, &changes)).unwrap();
+    while run_step(&mut writer, 20, 1000) != StagingProgress::Complete {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let outcome = execute_command(&mut writer, &encode_commit(20, 1)).unwrap();
+    assert_eq!(outcome.deleted_count, Some(1));
+}
+
+#[test]
+fn the_cost_of_a_filter_includes_its_lookups_in_arrays() {
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, 0, 2);
+    let format_list = |first| format!("{:?}", Vec::from_iter((first..400).step_by(2)));
+    let attributes = format!(r#"{{"groups":{}}}"#, format_list(0).replace(' ', ""));
+    let ids = Vec::from_iter((0..100).map(|id: u32| id.to_string()));
+    let mut rows = RowChanges::default();
+    let upserts = ids.iter().map(|id| Upsert::new(id, &[1.0; 2], &attributes));
+    rows.base.write.upserts.extend(upserts);
+    apply(&mut writer, &encode_changes(rows)).unwrap();
+
+    // Each filter is short enough to be parsed within a step.
+    for (write_id, list_count) in [(1, 1), (2, 6)] {
+        let alternative = format!(r#"{{"groups":{{"$in":{}}},"a":1}}"#, format_list(1));
+        let filter = format!(r#"{{"$or":[{}]}}"#, vec![alternative; list_count].join(","));
+        let changes = create_changes(Some(&filter), &[]);
+        apply(&mut writer, &encode_part(write_id, 0, &changes)).unwrap();
+        let step_count = (1..1000)
+            .find(|_| run_step(&mut writer, write_id, 100) == StagingProgress::Complete)
+            .unwrap();
+        // Each list takes 20,000 binary searches, none of which is faster than 25 ns.
+        assert!(step_count >= 5 * list_count, "{step_count} steps");
+    }
+
+    let alternative = format!(r#"{{"groups":{{"$in":{}}},"a":1}}"#, format_list(1));
+    let filter = format!(r#"{{"$or":[{}]}}"#, vec![alternative; 50].join(","));
+    let changes = RowChanges {
+        conditional_deletes: ids.iter().map(String::as_str).collect(),
+        delete_if: Some(&filter),
+        ..RowChanges::default()
+    };
+    let snapshot = store.pin_latest();
+    assert_eq!(snapshot.estimate_write_cost(COLLECTION, &changes), None);
+}

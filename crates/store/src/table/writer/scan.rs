@@ -37,6 +37,8 @@ pub(crate) struct FilterScan {
     untested_slots: VecDeque<Slot>,
     /// One list for each step. One growing array would pause the writer to copy itself.
     matches: Vec<Vec<MatchedVersion>>,
+    /// The sum of the capacities of those lists.
+    match_capacity: usize,
 }
 
 impl FilterScan {
@@ -53,7 +55,13 @@ impl FilterScan {
             untested_range: 0..if candidates.is_some() { 0 } else { slot_count },
             untested_slots: candidates.unwrap_or_default().into(),
             matches: Vec::new(),
+            match_capacity: 0,
         }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.untested_slots.capacity() * size_of::<Slot>()
+            + self.match_capacity * size_of::<MatchedVersion>()
     }
 
     /// Must receive the inserted slots of every batch that ends after [`start`](Self::start).
@@ -111,6 +119,7 @@ impl FilterScan {
             }
             *budget = budget.saturating_sub(group_cost);
         }
+        self.match_capacity += matches.capacity();
         self.matches.push(matches);
     }
 
