@@ -67,7 +67,7 @@ impl ReadView {
         let slot_count = table.get_slot_count() as usize;
         if max_count < MIN_PARALLEL_COUNT {
             let (slots, mut state) = (count.list_candidates(0..slot_count as u32), S::default());
-            visit_chunks(slots.len(), |chunk| {
+            visit_chunks(slots.len(), filter, |chunk| {
                 visit(&mut state, count.select_matches(slots[chunk].to_vec()));
             })?;
             return Ok(vec![state]);
@@ -78,6 +78,7 @@ impl ReadView {
         };
         Ok(visit_chunks_in_parallel(
             slot_count,
+            filter,
             S::default,
             visit_range,
         )?)

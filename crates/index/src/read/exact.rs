@@ -33,9 +33,14 @@ pub(crate) fn scan_exactly(input: ScanInput<'_>, hits: &mut TopHits<'_>) {
     };
     // The executor discards the hits of a read that it has cancelled.
     let _ = if length <= MIN_PARALLEL_BYTES / size_of_val(criteria.query.get_vector()).max(256) {
-        visit_chunks(length, |range| scan_range(hits, range))
+        visit_chunks(length, criteria.filter, |range| scan_range(hits, range))
     } else {
-        visit_chunks_in_parallel(length, || TopHits::new(criteria), scan_range)
-            .map(|results| results.into_iter().for_each(|partial| hits.merge(partial)))
+        visit_chunks_in_parallel(
+            length,
+            criteria.filter,
+            || TopHits::new(criteria),
+            scan_range,
+        )
+        .map(|results| results.into_iter().for_each(|partial| hits.merge(partial)))
     };
 }

@@ -5,24 +5,38 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
+use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::preemption::{Cancelled, yield_thread};
+use tidegate_filter::Filter;
 use tidegate_scheduler::{WorkClass, yield_cpu};
 use tidegate_store::disk::{fail_read, run_disk_read};
 
-/// The rows that are visited between two readings of the clock.
-pub(super) const CHUNK_LENGTH: usize = 256;
+/// The most rows that are visited between two readings of the clock.
+const CHUNK_LENGTH: usize = 256;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
-/// Passes each chunk of `0..length` to `visit`, on the calling thread.
+/// Returns how many rows may be tested against `filter` between two checks for cancellation.
+pub(super) fn compute_chunk_length(filter: Option<&Filter>) -> usize {
+    /// For rows of the largest size.
+    const MAX_CHUNK_NANOSECONDS: usize = 64_000_000;
+    filter.map_or(CHUNK_LENGTH, |filter| {
+        (MAX_CHUNK_NANOSECONDS / filter.estimate_row_cost(MAX_ATTRIBUTES_BYTES))
+            .clamp(1, CHUNK_LENGTH)
+    })
+}
+
+/// Passes each chunk of `0..length` to `visit`, on the calling thread. `visit` tests `filter`.
 pub(super) fn visit_chunks(
     length: usize,
+    filter: Option<&Filter>,
     mut visit: impl FnMut(Range<usize>),
 ) -> Result<(), Cancelled> {
-    for start in (0..length).step_by(CHUNK_LENGTH) {
+    let chunk_length = compute_chunk_length(filter);
+    for start in (0..length).step_by(chunk_length) {
         if start > 0 {
             yield_thread()?;
         }
-        visit(start..length.min(start + CHUNK_LENGTH));
+        visit(start..length.min(start + chunk_length));
     }
     Ok(())
 }
@@ -30,11 +44,13 @@ pub(super) fn visit_chunks(
 /// Passes each chunk of `0..length` to `visit` with the state of one thread, and returns the states.
 pub(super) fn visit_chunks_in_parallel<S: Send>(
     length: usize,
+    filter: Option<&Filter>,
     create_state: impl FnMut() -> S,
     visit: impl Fn(&mut S, Range<usize>) + Sync,
 ) -> Result<Vec<S>, Cancelled> {
     /// Each thread claims this many chunks at once, so that it reads memory sequentially.
     const CLAIMED_LENGTH: usize = 16 * CHUNK_LENGTH;
+    let chunk_length = compute_chunk_length(filter);
     let thread_pool = WorkClass::Bulk.get_thread_pool();
     let states = std::iter::repeat_with(create_state).take(thread_pool.current_num_threads());
     let mut workers = Vec::from_iter(states.map(|state| (state, 0..0)));
@@ -51,7 +67,7 @@ pub(super) fn visit_chunks_in_parallel<S: Send>(
                     let start = next_start.fetch_add(CLAIMED_LENGTH, Ordering::Relaxed);
                     claimed = start.min(length)..length.min(start + CLAIMED_LENGTH);
                 }
-                let chunk = claimed.start..claimed.end.min(claimed.start + CHUNK_LENGTH);
+                let chunk = claimed.start..claimed.end.min(claimed.start + chunk_length);
                 claimed.start = chunk.end;
                 visit(&mut state, chunk.clone());
                 if chunk.is_empty() || started_at.elapsed() >= TIME_SLICE {
@@ -87,7 +103,7 @@ mod tests {
             visited.extend(chunk);
         };
         for length in [0, 1, 20_001] {
-            let mut visited = visit_chunks_in_parallel(length, Vec::new, visit)
+            let mut visited = visit_chunks_in_parallel(length, None, Vec::new, visit)
                 .unwrap()
                 .concat();
             visited.sort_unstable();
@@ -100,11 +116,11 @@ mod tests {
         let thread = std::thread::spawn(|| {
             set_scheduler(|| Err(Cancelled));
             let mut visited_count = 0;
-            let result = visit_chunks(10_000, |chunk| visited_count += chunk.len());
+            let result = visit_chunks(10_000, None, |chunk| visited_count += chunk.len());
             (
                 result,
                 visited_count,
-                visit_chunks_in_parallel(1, || (), |(), _| ()),
+                visit_chunks_in_parallel(1, None, || (), |(), _| ()),
             )
         });
         assert_eq!(

@@ -14,7 +14,7 @@ use tidegate_filter::Filter;
 use tidegate_store::{Row, Slot, TableView};
 
 use super::ReadView;
-use super::parallel::CHUNK_LENGTH;
+use super::parallel::compute_chunk_length;
 
 /// A page ends early once its rows exceed this size.
 const MAX_PAGE_BYTES: usize = 16 << 20;
@@ -84,6 +84,7 @@ impl ReadView {
             let later_rows = table
                 .read_rows(stop_if_cancelled(
                     slots.iter().collect::<Vec<_>>().into_iter(),
+                    filter,
                 ))
                 .filter(|(_, row)| RowKey::from_id(row.id).0 >= cursor.0);
             let mut rows = Vec::from_iter(read_keyed_rows(
@@ -94,7 +95,10 @@ impl ReadView {
             rows.sort_unstable_by_key(|(key, _)| *key);
             return Ok(fill_page(rows.into_iter(), limit));
         }
-        let slots = stop_if_cancelled(table.scan_by_key(RowKey(cursor.0)).map(|(_, slot)| slot));
+        let slots = stop_if_cancelled(
+            table.scan_by_key(RowKey(cursor.0)).map(|(_, slot)| slot),
+            filter,
+        );
         let slots =
             slots.filter(move |&slot| candidates.as_ref().is_none_or(|slots| slots.contains(slot)));
         Ok(fill_page(read_keyed_rows(table, slots, filter), limit))
@@ -102,10 +106,14 @@ impl ReadView {
 }
 
 /// Ends `slots` early if the executor cancels the read, which also discards the page.
-fn stop_if_cancelled(slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = Slot> {
+fn stop_if_cancelled(
+    slots: impl Iterator<Item = Slot>,
+    filter: Option<&Filter>,
+) -> impl Iterator<Item = Slot> {
+    let chunk_length = compute_chunk_length(filter);
     slots
         .zip(1_usize..)
-        .take_while(|(_, count)| !count.is_multiple_of(CHUNK_LENGTH) || yield_thread().is_ok())
+        .take_while(move |(_, count)| !count.is_multiple_of(chunk_length) || yield_thread().is_ok())
         .map(|(slot, _)| slot)
 }
 

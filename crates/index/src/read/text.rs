@@ -269,7 +269,8 @@ impl TextHits<'_> {
         }
         self.filter.is_none_or(|filter| {
             let row = self.table.get_row(slot).expect("the row is visible");
-            self.count_read_bytes(row.attributes.get_size_bytes());
+            // Reading a byte takes about a nanosecond.
+            self.count_read_bytes(filter.estimate_row_cost(row.attributes.get_size_bytes()));
             row.attributes.matches(filter)
         })
     }

@@ -128,10 +128,12 @@ impl<'a> TopHits<'a> {
         };
         let mut neighbors = neighbors.peekable();
         let mut nearer_rows = SmallVec::<[Neighbor; FILTER_BATCH_LENGTH]>::new();
+        let batch_length =
+            FILTER_BATCH_LENGTH.min(super::parallel::compute_chunk_length(Some(filter)));
         // A long filter takes microseconds a row. The hits of a cancelled read are discarded.
         while neighbors.peek().is_some() && yield_thread().is_ok() {
             nearer_rows.clear();
-            for neighbor in neighbors.by_ref().take(FILTER_BATCH_LENGTH) {
+            for neighbor in neighbors.by_ref().take(batch_length) {
                 if neighbor.distance < self.collector.get_distance_bound() {
                     table.prefetch_row(neighbor.slot);
                     nearer_rows.push(neighbor);

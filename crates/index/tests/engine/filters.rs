@@ -475,3 +475,37 @@ fn columns_follow_updates_and_keep_the_recall_of_distant_matches() {
     }
     fixture.assert_recall(&distant_queries, template);
 }
+
+#[test]
+fn reads_with_a_costly_filter_check_for_cancellation_every_few_rows() {
+    const ROW_COUNT: usize = 2_000;
+    thread_local!(static YIELD_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
+    fixture.load(&generate_rows(0..ROW_COUNT as u64));
+    fixture.wait_until_indexed();
+    let list = Vec::from_iter(100..30_000);
+    let conditions = vec![format!(r#"{{"group":{{"$nin":{list:?}}}}}"#); 8];
+    let filter = Filter::parse(&format!(r#"{{"$and":[{}]}}"#, conditions.join(","))).unwrap();
+    let (view, vector) = (fixture.open_view(), generate_vector(0));
+    let query = SearchQuery {
+        filter: Some(&filter),
+        is_exact: true,
+        ..build_query(&vector, 1_000)
+    };
+
+    tidegate_core::preemption::set_scheduler(|| {
+        YIELD_COUNT.set(YIELD_COUNT.get() + 1);
+        Ok(())
+    });
+    assert_eq!(view.count_rows(Some(&filter)), Ok(ROW_COUNT));
+    let count_yields = YIELD_COUNT.take();
+    let page = view.scan_rows(Some(&filter), ScanCursor::default(), ROW_COUNT);
+    assert_eq!(page.unwrap().rows.len(), ROW_COUNT);
+    let scan_yields = YIELD_COUNT.take();
+    assert_eq!(search_numbers(&view, &query).len(), 1_000);
+    let yield_counts = [count_yields, scan_yields, YIELD_COUNT.take()];
+    assert!(
+        yield_counts.iter().all(|&count| count >= ROW_COUNT / 16),
+        "{yield_counts:?}"
+    );
+}
