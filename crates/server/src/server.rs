@@ -75,8 +75,9 @@ impl Server {
         };
         listener.set_nonblocking(true)?;
         let listener = tokio::net::TcpListener::from_std(listener)?;
-        let (pool, threads) =
-            ThreadPool::start(config.node.thread_count.clamp(1, MAX_IO_THREAD_COUNT))?;
+        let thread_count = config.node.thread_count.clamp(1, MAX_IO_THREAD_COUNT);
+        crate::transport::check_file_limit(thread_count)?;
+        let (pool, threads) = ThreadPool::start(thread_count)?;
 
         let no_log_responder = (config.node.role != NodeRole::Log)
             .then(|| NoLogResponder::new(config.node.cluster_secret.as_ref()))
@@ -85,6 +86,7 @@ impl Server {
         let connections = TaskTracker::new();
         let acceptor = Arc::new(Acceptor {
             pool: pool.clone(),
+            thread_count,
             shutdown: Default::default(),
             router: Router::new(starting_node.clone(), api_keys.clone(), origin_policy),
             tls,

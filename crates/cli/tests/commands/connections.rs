@@ -33,3 +33,20 @@ async fn idle_sockets_keep_out_neither_storage_nor_clients() {
         assert!(descriptor_count < FILE_LIMIT - 8, "{descriptor_count}");
     }
 }
+
+#[tokio::test]
+async fn a_node_refuses_to_start_with_too_few_open_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = r#"ulimit -n 256 && exec "$0" serve --threads 2 --listen "$1" --data-dir "$2""#;
+    let output = tokio::process::Command::new("sh")
+        .args(["-c", script, env!("CARGO_BIN_EXE_tidegate")])
+        .arg(format!("127.0.0.1:{}", find_free_ports(1)))
+        .arg(directory.path())
+        .kill_on_drop(true)
+        .output();
+    let output = tokio::time::timeout(std::time::Duration::from_secs(60), output).await;
+    let output = output.expect("the node has started").unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(message.contains("limit on open files is 256"), "{message}");
+}

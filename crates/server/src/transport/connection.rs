@@ -29,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::connection_table::{ConnectionTable, Registration, get_connection_limit};
+use super::connection_table::{ConnectionTable, Registration, compute_client_limit};
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
 use super::pool::{ThreadPool, set_bulk_connection};
@@ -64,6 +64,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Serves the connections of one listener.
 pub(crate) struct Acceptor {
     pub pool: Arc<ThreadPool>,
+    /// The number of the pool's I/O threads.
+    pub thread_count: usize,
     /// Cancelled when the server stops taking new requests.
     pub shutdown: CancellationToken,
     pub router: Router,
@@ -81,7 +83,8 @@ impl Acceptor {
         let _ = timeout(STARTUP_WAIT_TIMEOUT, self.router.wait_for_service()).await;
         let table = ConnectionTable::default();
         loop {
-            let limit = get_connection_limit(getrlimit(Resource::Nofile).current);
+            let limit =
+                compute_client_limit(getrlimit(Resource::Nofile).current, self.thread_count);
             while table.is_above_limit(limit) {
                 tokio::time::sleep(EVICTION_POLL_INTERVAL).await;
             }

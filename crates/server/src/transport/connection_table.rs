@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
 
 const MAX_CONNECTION_COUNT: usize = 50_000;
@@ -14,9 +15,43 @@ const MAX_CONNECTION_COUNT: usize = 50_000;
 const MIN_PENDING_COUNT: usize = 64;
 
 /// Returns the number of connections that leaves a quarter of `file_limit` to peers and storage.
-pub(super) fn get_connection_limit(file_limit: Option<u64>) -> usize {
+fn get_connection_limit(file_limit: Option<u64>) -> usize {
     let available_count = file_limit.map_or(u64::MAX, |limit| limit - limit / 4);
     available_count.min(MAX_CONNECTION_COUNT as u64) as usize
+}
+
+/// The descriptors of the log, the checkpoints, the peers and the runtimes that every node has.
+const BASE_DESCRIPTOR_COUNT: usize = 96;
+/// Those of the runtime of one I/O thread.
+const DESCRIPTORS_PER_THREAD: usize = 4;
+/// Open record files take up to the limit on open files divided by this.
+const RECORD_FILE_DIVISOR: u64 = 8;
+/// A node does not start with descriptors for fewer client connections.
+const MIN_CONNECTION_COUNT: usize = 32;
+
+/// Returns how many clients may be connected to a node with `thread_count` I/O threads. Under a low
+/// `file_limit`, its own descriptors and the pending connections exceed a quarter.
+pub(super) fn compute_client_limit(file_limit: Option<u64>, thread_count: usize) -> usize {
+    let own_count =
+        BASE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count + 2 * MIN_PENDING_COUNT;
+    let available_count = file_limit.map_or(u64::MAX, |limit| {
+        (limit - limit / RECORD_FILE_DIVISOR).saturating_sub(own_count as u64)
+    });
+    available_count.min(get_connection_limit(file_limit) as u64) as usize
+}
+
+/// Fails if the process's limit on open files is too low for a node with `thread_count` I/O threads.
+pub(crate) fn check_file_limit(thread_count: usize) -> anyhow::Result<()> {
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let is_enough =
+        |&limit: &u64| compute_client_limit(Some(limit), thread_count) >= MIN_CONNECTION_COUNT;
+    let min_limit = (0..).find(is_enough).expect("the client limit grows");
+    anyhow::ensure!(
+        file_limit >= min_limit,
+        "the limit on open files is {file_limit}, but a node with {thread_count} I/O threads needs \
+         at least {min_limit}; raise the hard limit, as with `ulimit -n` or systemd's LimitNOFILE"
+    );
+    Ok(())
 }
 
 #[derive(Default)]
@@ -97,6 +132,15 @@ mod tests {
         assert_eq!(get_connection_limit(Some(1024)), 768);
         assert_eq!(get_connection_limit(Some(1 << 20)), MAX_CONNECTION_COUNT);
         assert_eq!(get_connection_limit(None), MAX_CONNECTION_COUNT);
+    }
+
+    #[test]
+    fn a_low_file_limit_leaves_the_node_its_own_descriptors() {
+        assert_eq!(compute_client_limit(Some(256), 4), 0);
+        assert_eq!(compute_client_limit(Some(1024), 4), 656);
+        assert_eq!(compute_client_limit(Some(1024), 16), 608);
+        assert_eq!(compute_client_limit(Some(4096), 16), 3072);
+        assert_eq!(compute_client_limit(None, 16), MAX_CONNECTION_COUNT);
     }
 
     #[test]

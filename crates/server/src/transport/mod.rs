@@ -11,6 +11,7 @@ mod stall_monitor;
 mod unsent;
 
 pub(crate) use connection::Acceptor;
+pub(crate) use connection_table::check_file_limit;
 pub(crate) use pool::set_bulk_connection;
 pub(crate) use pool::{ThreadPool, ThreadPoolGuard};
 pub(crate) use stall_monitor::monitor_stalls;
