@@ -15,6 +15,7 @@ mod counters;
 mod divergence;
 mod dump;
 mod executor;
+mod filter_memory;
 mod forwarding;
 pub mod gate;
 mod index_node;

@@ -9,23 +9,27 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, Result};
+use tidegate_shard::coordinator::HitMemory;
 use tokio::task::futures::TaskLocalFuture;
 
 use crate::space::measure_memory;
 
 /// Smaller responses are not counted, so interactive searches touch no shared counter.
-const MIN_CHARGED_BYTES: usize = 64 << 10;
-const RETRY_AFTER_MS: u32 = 200;
+pub(crate) const MIN_CHARGED_BYTES: usize = 64 << 10;
+pub(crate) const RETRY_AFTER_MS: u32 = 200;
 /// The shares of all API keys together are [`MAX_UNSENT_BYTES`] divided by this, in addition to it.
 const RESERVE_DIVISOR: usize = 4;
 
-/// At most an eighth of the memory limit, of which the space alarm leaves a fifth.
-static MAX_UNSENT_BYTES: LazyLock<usize> = LazyLock::new(|| {
+/// An eighth of the memory limit, of which the space alarm leaves a fifth.
+pub(crate) static MEMORY_SHARE_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let share_bytes = NonZeroUsize::new((measure_memory(None).limit_bytes / 8) as usize);
-    share_bytes
-        .map_or(usize::MAX, NonZeroUsize::get)
-        .min(4 * MAX_RESPONSE_BYTES)
+    share_bytes.map_or(usize::MAX, NonZeroUsize::get)
 });
+
+/// The limit on all unsent responses, and on the rows or hits of one. A response that is the only
+/// one may take twice as much while it is merged or encoded.
+static MAX_UNSENT_BYTES: LazyLock<usize> =
+    LazyLock::new(|| (*MEMORY_SHARE_BYTES).min(4 * MAX_RESPONSE_BYTES));
 
 /// Memory belongs to the process, so all of its nodes share this count.
 static UNSENT_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -80,35 +84,69 @@ pub struct ResponseCharge {
     account: ResponseAccount,
 }
 
+impl Default for ResponseCharge {
+    fn default() -> Self {
+        Self {
+            byte_count: 0,
+            account: ResponseAccount::get_current(),
+        }
+    }
+}
+
+/// Returns `INVALID_ARGUMENT` if a response of `byte_count` bytes exceeds `max_bytes`.
+fn check_size(byte_count: usize, max_bytes: usize) -> Result<()> {
+    if byte_count <= max_bytes {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "the response would take {byte_count} bytes or more, and this node's memory allows \
+         {max_bytes}; request fewer rows"
+    )))
+}
+
+/// Returns `INVALID_ARGUMENT` if this node never sends rows or hits of `byte_count` bytes.
+#[inline]
+pub(crate) fn check_response_size(byte_count: usize) -> Result<()> {
+    match byte_count {
+        ..MIN_CHARGED_BYTES => Ok(()),
+        MIN_CHARGED_BYTES..=MAX_RESPONSE_BYTES => check_size(byte_count, *MAX_UNSENT_BYTES),
+        _ => Err(Error::response_too_large()),
+    }
+}
+
 impl ResponseCharge {
     /// Counts `byte_count` bytes that exist already. Returns `None` if they are too few to count.
     pub fn record(byte_count: usize) -> Option<Self> {
         (byte_count >= MIN_CHARGED_BYTES).then(|| {
-            UNSENT_BYTES.fetch_add(byte_count, Ordering::Relaxed);
-            let account = ResponseAccount::get_current();
-            *ACCOUNT_BYTES.lock().entry(account).or_default() += byte_count;
-            Self {
-                byte_count,
-                account,
-            }
+            let mut charge = Self::default();
+            charge.set_size(byte_count);
+            charge
         })
     }
 
-    /// Returns whether unsent responses take more than half of their limit.
-    pub fn is_memory_low() -> bool {
-        UNSENT_BYTES.load(Ordering::Relaxed) > *MAX_UNSENT_BYTES / 2
+    fn set_size(&mut self, byte_count: usize) {
+        let [previous, current] = [self.byte_count, byte_count]
+            .map(|count| if count >= MIN_CHARGED_BYTES { count } else { 0 });
+        self.byte_count = byte_count;
+        if current != previous {
+            UNSENT_BYTES.fetch_add(current.wrapping_sub(previous), Ordering::Relaxed);
+            let mut accounts = ACCOUNT_BYTES.lock();
+            let account_bytes = accounts.entry(self.account).or_default();
+            *account_bytes = *account_bytes + current - previous;
+        }
     }
 
-    /// Like [`Self::record`], but returns `OVERLOADED` if that exceeds both the limit and the
-    /// account's share.
-    pub(crate) fn admit(byte_count: usize) -> Result<Option<Self>> {
-        let charge = Self::record(byte_count);
-        // Any valid response fits while it is the only one.
+    /// Counts `byte_count` more bytes, also if it fails. Returns `INVALID_ARGUMENT` if the response
+    /// can never fit, and `OVERLOADED` if it exceeds both the limit and the account's share.
+    pub fn add_bytes(&mut self, byte_count: usize) -> Result<()> {
+        self.set_size(self.byte_count + byte_count);
+        let byte_count = self.byte_count;
+        if byte_count < MIN_CHARGED_BYTES {
+            return Ok(());
+        }
+        check_size(byte_count, 2 * *MAX_UNSENT_BYTES)?;
         let max_bytes = byte_count.max(*MAX_UNSENT_BYTES);
-        if let Some(charge) = &charge
-            && UNSENT_BYTES.load(Ordering::Relaxed) > max_bytes
-            && !charge.account.is_within_share()
-        {
+        if UNSENT_BYTES.load(Ordering::Relaxed) > max_bytes && !self.account.is_within_share() {
             return Err(Error::overloaded(
                 format!(
                     "a response of {byte_count} bytes would exceed the limit of {max_bytes} unsent bytes"
@@ -116,14 +154,46 @@ impl ResponseCharge {
                 RETRY_AFTER_MS,
             ));
         }
+        Ok(())
+    }
+
+    /// Returns whether unsent responses take more than half of their limit.
+    pub fn is_memory_low() -> bool {
+        UNSENT_BYTES.load(Ordering::Relaxed) > *MAX_UNSENT_BYTES / 2
+    }
+
+    /// Like [`Self::record`], but fails like [`Self::add_bytes`].
+    pub(crate) fn admit(byte_count: usize) -> Result<Option<Self>> {
+        let mut charge = Self::record(byte_count);
+        charge
+            .iter_mut()
+            .try_for_each(|charge| charge.add_bytes(0))?;
         Ok(charge)
     }
 }
 
 impl Drop for ResponseCharge {
     fn drop(&mut self) {
-        UNSENT_BYTES.fetch_sub(self.byte_count, Ordering::Relaxed);
-        *ACCOUNT_BYTES.lock().entry(self.account).or_default() -= self.byte_count;
+        self.set_size(0);
+    }
+}
+
+/// The charge of the hits that a coordinator holds for one request.
+#[derive(Default)]
+pub(crate) struct CoordinatorCharge(Mutex<ResponseCharge>);
+
+impl HitMemory for CoordinatorCharge {
+    fn add_bytes(&self, byte_count: usize) -> Result<()> {
+        self.0.lock().add_bytes(byte_count)
+    }
+
+    fn remove_bytes(&self, byte_count: usize) {
+        let charge = &mut *self.0.lock();
+        charge.set_size(charge.byte_count - byte_count);
+    }
+
+    fn check_response_size(&self, byte_count: usize) -> Result<()> {
+        check_response_size(byte_count)
     }
 }
 

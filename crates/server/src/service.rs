@@ -88,13 +88,14 @@ impl Service {
     }
 
     /// Decodes `payload`, runs the request and encodes its response. Large requests and responses
-    /// are handled on the compute pool.
+    /// are handled on the compute pool. `encode` gets the charge of a large response, to which it must
+    /// add an encoding that is not protobuf.
     pub(crate) async fn execute_payload<E: Endpoint>(
         self: Arc<Self>,
         caller: Caller,
         payload: Payload,
         decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
-        encode: impl FnOnce(E::Response) -> Bytes + Send + 'static,
+        encode: impl FnOnce(E::Response, Option<&mut ResponseCharge>) -> Result<Bytes> + Send + 'static,
     ) -> Result<Bytes> {
         self.check_capacity(E::KIND)?;
         let (service, request_bytes) = (
@@ -111,12 +112,11 @@ impl Service {
             )?;
             let response_bytes = response.encoded_len();
             if response_bytes > LARGE_PAYLOAD_BYTES {
-                let _charge = ResponseCharge::record(response_bytes);
-                return Ok(self
-                    .spawn_compute(response_bytes, || encode(response))
-                    .await);
+                let mut charge = ResponseCharge::record(response_bytes);
+                let encode = move || (encode(response, charge.as_mut()), charge);
+                return self.spawn_compute(response_bytes, encode).await.0;
             }
-            Ok(encode(response))
+            encode(response, None)
         };
         match service {
             Some(service) => service.spawn_request(request_bytes, run.boxed()).await,

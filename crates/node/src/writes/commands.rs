@@ -15,14 +15,17 @@ use tidegate_core::validation::{
     normalize_attributes, normalize_attributes_to_depth, quote, validate_collection_name,
     validate_id, validate_name, validate_range, validate_text_attributes, validate_vector,
 };
-use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp, VectorType};
-use tidegate_filter::{Filter, Scope};
+use tidegate_core::{
+    ClusterVersion, CollectionSettings, Command, Error, Result, RowKey, Timestamp, VectorType,
+};
+use tidegate_filter::Scope;
 use tidegate_proto::{
     CreateCollectionRequest, DeleteAliasRequest, DeleteCollectionRequest, RebuildIndexRequest,
     SetAliasRequest, UpdateCollectionRequest, WriteRequest,
 };
 
 use super::LogWrite;
+use crate::filter_memory::{FilterCharge, parse_charged_filter};
 
 fn encode<'a>(
     request_id: Option<[u8; 16]>,
@@ -211,7 +214,9 @@ fn get_conditional_deletes(request: &WriteRequest) -> &[String] {
 /// unset variable or an empty list.
 fn validate_delete_filter<'a>(field: &str, json: &'a str) -> Result<&'a str> {
     let add_field = |error: Error| Error::invalid_argument(format!("{field}: {}", error.message));
-    if json.is_empty() || Filter::parse(json).map_err(add_field)?.is_tautology() {
+    let _charge = FilterCharge::admit([json])?;
+    let parse = || parse_charged_filter(json, ClusterVersion::CURRENT).map_err(add_field);
+    if json.is_empty() || parse()?.is_tautology() {
         return Err(Error::invalid_argument(format!(
             "{field} must have a condition, got {}, which matches every row",
             quote(json)

@@ -127,7 +127,7 @@ pub(crate) async fn serve_unary<E: Endpoint>(
         caller.authorize(E::KIND.get_role())?;
         let payload = read_unary_payload(&service, body).await?;
         let decode = |bytes: &[u8]| decode_message::<E>(E::MESSAGE_NAME, bytes);
-        let encode = |response| encode_message(&response);
+        let encode = |response, _: Option<&mut _>| Ok(encode_message(&response));
         service
             .execute_payload(caller, payload, decode, encode)
             .await

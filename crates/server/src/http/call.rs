@@ -13,9 +13,12 @@ use serde::de::DeserializeOwned;
 use tidegate_core::Error;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_core::validation::quote;
+use tidegate_node::ResponseCharge;
 
 use super::error::{HttpError, HttpResult};
-use super::json::{NoFields, create_json_response, encode_json, parse_body, parse_query};
+use super::json::{
+    NoFields, create_json_response, encode_json, measure_json, parse_body, parse_query,
+};
 use crate::endpoint::Endpoint;
 use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_size_error, create_timeout_error};
 use crate::security::{Caller, Role};
@@ -136,10 +139,15 @@ impl Call {
         payload: Payload,
         decode: impl FnOnce(&[u8]) -> Result<E, Error> + Send + 'static,
     ) -> HttpResult {
-        let encode = |response: E::Response| {
-            // A bulk response whose buffer grew would be copied, and its pages zeroed, several times.
-            let capacity = prost::Message::encoded_len(&response) * 9 / 8 + 768;
-            encode_json(&R::from(response), capacity)
+        let encode = |response: E::Response, charge: Option<&mut ResponseCharge>| {
+            let mut capacity = prost::Message::encoded_len(&response) * 9 / 8 + 768;
+            let response = R::from(response);
+            if let Some(charge) = charge {
+                // Vectors are up to four times larger as JSON.
+                capacity = measure_json(&response);
+                charge.add_bytes(capacity)?;
+            }
+            Ok(encode_json(&response, capacity))
         };
         let body = self
             .service

@@ -126,12 +126,36 @@ pub(super) fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T> {
 
 pub(super) fn encode_json(value: &impl Serialize, capacity: usize) -> Bytes {
     let mut buffer = Vec::with_capacity(capacity);
-    let mut serializer = serde_json::Serializer::with_formatter(&mut buffer, StoredJsonFormatter);
+    write_json(value, &mut buffer);
+    buffer.into()
+}
+
+/// Returns the size of the output of [`encode_json`], without allocating it.
+pub(super) fn measure_json(value: &impl Serialize) -> usize {
+    struct ByteCounter(usize);
+
+    impl Write for ByteCounter {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut counter = ByteCounter(0);
+    write_json(value, &mut counter);
+    counter.0
+}
+
+fn write_json(value: &impl Serialize, writer: &mut impl Write) {
+    let mut serializer = serde_json::Serializer::with_formatter(&mut *writer, StoredJsonFormatter);
     value
         .serialize(&mut serializer)
         .expect("response types always serialize");
-    buffer.push(b'\n');
-    buffer.into()
+    writer.write_all(b"\n").expect("the writer is in memory");
 }
 
 pub(super) fn create_json_response(body: Bytes) -> Response {

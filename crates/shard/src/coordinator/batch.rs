@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tidegate_core::limits::MAX_RESPONSE_BYTES;
 use tidegate_core::{Error, ErrorCode};
 use tidegate_proto::Hit;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::attempt::Attempt;
+use super::memory::{HitCharge, measure_hits};
 use super::{RETRY_AFTER_MS, SearchError};
 
 /// The searches of a batch that run at once request at most about this many hits from each shard.
@@ -20,6 +20,9 @@ const MAX_SUBQUERIES_PER_NODE: usize = 256;
 /// The searches that all bulk batches of a coordinator run at once. Shards pace them, and each one that
 /// waits there costs the coordinator timers and pings.
 pub(super) const MAX_BULK_SEARCHES: usize = 2 * MAX_SUBQUERIES_PER_NODE;
+
+/// The hits of one search.
+type ChargedHits<'a> = (Vec<Hit>, HitCharge<'a>);
 
 impl Attempt<'_> {
     /// The batch itself may be the load that a node sheds, so it continues with half the concurrency.
@@ -39,15 +42,25 @@ impl Attempt<'_> {
             let is_expired =
                 self.batch.is_deadline_strict && Instant::now() + delay >= self.batch.deadline;
             concurrency /= 2;
-            if failure.error.code != ErrorCode::Overloaded || concurrency == 0 || is_expired {
+            // Waiting would keep the results, whose memory other requests need.
+            let lacks_memory =
+                (self.batch.memory).is_some_and(|memory| memory.add_bytes(0).is_err());
+            if failure.error.code != ErrorCode::Overloaded
+                || concurrency == 0
+                || is_expired
+                || lacks_memory
+            {
                 return Err(failure);
             }
             sleep(delay).await;
         }
-        Ok(results)
+        Ok(results.into_iter().map(|(hits, _)| hits).collect())
     }
 
-    async fn run_admitted_search(&self, search_index: usize) -> Result<Vec<Hit>, SearchError> {
+    async fn run_admitted_search(
+        &self,
+        search_index: usize,
+    ) -> Result<ChargedHits<'_>, SearchError> {
         let _permit = tokio::select! {
             biased;
             permit = self.coordinator.bulk_permits.acquire_many(self.batch.is_bulk.into()) => permit,
@@ -57,27 +70,36 @@ impl Attempt<'_> {
                 return Err(SearchError { search_index, error });
             }
         };
-        self.run_search_at(search_index, None).await
+        let hits = self.run_search_at(search_index, None).await?;
+        let charge = HitCharge::new(self.batch.memory);
+        match self.charge_hits(&charge, &hits) {
+            Ok(()) => Ok((hits, charge)),
+            Err(error) => Err(SearchError {
+                search_index,
+                error,
+            }),
+        }
     }
 
     /// Runs the searches that `results` lacks, until one fails.
-    async fn append_results(
-        &self,
-        results: &mut Vec<Vec<Hit>>,
+    async fn append_results<'a>(
+        &'a self,
+        results: &mut Vec<ChargedHits<'a>>,
         concurrency: usize,
     ) -> Result<(), SearchError> {
-        let count_bytes = |hit: &Hit| hit.id.len() + hit.attributes.len();
-        let mut byte_count: usize = results.iter().flatten().map(count_bytes).sum();
+        let mut byte_count: usize = results.iter().map(|(hits, _)| measure_hits(hits)).sum();
         let indexes = results.len()..self.batch.searches.len();
         let mut pending = stream::iter(indexes.map(|index| self.run_admitted_search(index)))
             .buffered(concurrency);
         while let Some(hits) = pending.next().await {
             let hits = hits?;
-            byte_count += hits.iter().map(count_bytes).sum::<usize>();
-            if byte_count > MAX_RESPONSE_BYTES {
+            byte_count += measure_hits(&hits.0);
+            if let Some(memory) = self.batch.memory
+                && let Err(error) = memory.check_response_size(byte_count)
+            {
                 return Err(SearchError {
                     search_index: results.len(),
-                    error: Error::response_too_large(),
+                    error,
                 });
             }
             results.push(hits);

@@ -13,6 +13,7 @@
 //! | `attempt.rs` | Asks other nodes |
 //! | `groups.rs` | Runs the rounds of a search with `group_by` |
 //! | `batch.rs` | Limits the concurrent searches of a batch |
+//! | `memory.rs` | Charges the hits that a request holds |
 //! | `renewal.rs` | Keeps the watermark of a long attempt available |
 //! | `call.rs` | Gets one subquery from some node, with hedges and failover |
 //! | `routes.rs`, `peer.rs` | The order in which copies are tried, and their health |
@@ -26,6 +27,7 @@ mod batch;
 mod call;
 mod groups;
 mod local;
+mod memory;
 mod merge;
 mod peer;
 mod plan;
@@ -55,6 +57,7 @@ use tokio::time::Instant;
 
 use self::attempt::Attempt;
 pub use self::local::LocalSearch;
+pub use self::memory::HitMemory;
 pub use self::peer::{Link, Report, SubqueryTarget};
 use self::plan::Collection;
 use self::renewal::Renewal;
@@ -135,6 +138,8 @@ pub struct SearchBatch<'a> {
     pub may_wait: bool,
     /// What this node knows about the rows of all shards.
     pub sketches: Option<&'a SketchTable>,
+    /// Counts the hits that subqueries have returned. A local round has none.
+    pub memory: Option<&'a dyn HitMemory>,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
     /// Whether `deadline` also ends the subqueries that are running.

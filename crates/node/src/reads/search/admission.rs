@@ -145,6 +145,7 @@ impl Admission {
             searches,
             own_rows,
             sketches,
+            memory: None,
             identity: self.identity,
             minimum: self.minimum,
             newest: self.newest,

@@ -25,7 +25,9 @@ use tidegate_core::{ClusterTerm, Result, SessionToken, Watermark};
 use tidegate_index::ReadView;
 use tidegate_proto::wire::ResponseWriter;
 use tidegate_proto::{SearchRequest, response};
-use tidegate_shard::coordinator::{Answer, LocalSearch, Search, is_single_unfiltered_search};
+use tidegate_shard::coordinator::{
+    Answer, LocalSearch, Search, SearchBatch, is_single_unfiltered_search,
+};
 
 use self::admission::Admission;
 pub(crate) use self::hits::{Hits, copy_hits, find_hits, select_target};
@@ -38,6 +40,7 @@ use super::{
 use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::node::{answer_read, dispatch};
+use crate::response_memory::CoordinatorCharge;
 use crate::{IndexNode, LogNode, Node, RequestKind, wrap_result};
 
 /// The largest batch of interactive searches that runs on an I/O thread.
@@ -272,6 +275,11 @@ impl<R: SearchOperation> ClientSearch<R> {
             &own_rows,
             sketches.as_deref(),
         );
+        let charge = CoordinatorCharge::default();
+        let batch = SearchBatch {
+            memory: Some(&charge),
+            ..batch
+        };
         let local = local.map(Box::new);
         let answer = coordinator.search(&batch, local, throttle_permit).await?;
         admission.assert_covered(answer.watermark);

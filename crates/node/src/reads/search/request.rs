@@ -17,6 +17,7 @@ use tidegate_shard::coordinator::Search;
 
 use super::output::{OutputFields, SearchOutput};
 use super::select_target;
+use crate::filter_memory::FilterCharge;
 use crate::reads::parse_filter;
 
 /// A message that holds searches of one collection.
@@ -51,6 +52,7 @@ type Filters = SmallVec<[Option<Filter>; 1]>;
 pub(super) struct ParsedRequest<R> {
     pub message: R,
     filters: Filters,
+    _filter_charge: FilterCharge,
     /// The cluster version whose meaning `filters` have.
     version: ClusterVersion,
     scope: Option<Box<Scope>>,
@@ -73,6 +75,8 @@ impl<R: SearchOperation> ParsedRequest<R> {
         validate_collection_name(message.get_collection())?;
         let search_count = message.count_searches();
         validate_range("number of searches", search_count, 0, MAX_BATCH_SEARCHES)?;
+        let texts = (0..search_count).map(|index| message.get_search(index, None).filter);
+        let filter_charge = FilterCharge::admit(texts)?;
         let filters = parse_searches(&message, ClusterVersion::CURRENT)?;
         let text_parts = parse_text_parts(&message)?;
         Ok(Self {
@@ -80,6 +84,7 @@ impl<R: SearchOperation> ParsedRequest<R> {
             outputs: parse_outputs(&message, !text_parts.is_empty())?,
             message,
             filters,
+            _filter_charge: filter_charge,
             version: ClusterVersion::CURRENT,
             text_parts,
         })

@@ -60,6 +60,7 @@ pub struct Request {
     pub may_wait: bool,
     pub timeout: Duration,
     pub sketches: Option<SketchTable>,
+    pub memory: Option<Arc<dyn crate::coordinator::HitMemory>>,
 }
 
 impl Default for Request {
@@ -77,6 +78,7 @@ impl Default for Request {
             may_wait: true,
             timeout: Duration::from_secs(1),
             sketches: None,
+            memory: None,
         }
     }
 }
@@ -481,6 +483,7 @@ impl Cluster {
             newest: request.newest,
             may_wait: request.may_wait,
             sketches: request.sketches.as_ref(),
+            memory: request.memory.as_deref(),
             deadline: Instant::now() + request.timeout,
             is_deadline_strict: false,
         };
