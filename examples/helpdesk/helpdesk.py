@@ -140,14 +140,18 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def save_token(token_path: Path, token: str, *, is_continued: bool) -> None:
-    """Merge `token` into the file, to which an overlapping command may have saved a newer one."""
+def read_token(token_path: Path) -> str:
+    """Return the saved token, which is empty before the first command."""
+    return token_path.read_text() if token_path.exists() else ""
+
+
+def save_token(token_path: Path, token: str, previous_token: str, *, is_continued: bool) -> None:
+    """Replace `previous_token` by `token`, but keep what an overlapping command has saved."""
     with Path(f"{token_path}.lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         try:
-            token = tidegate.merge_tokens(token_path.read_text(), token)
-        except FileNotFoundError:
-            pass
+            if (saved_token := read_token(token_path)) != previous_token:
+                token = tidegate.merge_tokens(saved_token, token)
         except tidegate.TidegateError:
             # Only a new session replaces the token of another cluster.
             if is_continued:
@@ -160,8 +164,9 @@ def save_token(token_path: Path, token: str, *, is_continued: bool) -> None:
 def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
     """Restore the session, run one command and save the session."""
     token_path: Path = arguments.token_file
-    is_continued = token_path.exists() and arguments.command not in ("tour", "load")
-    session = client.create_session(token_path.read_text() if is_continued else None)
+    previous_token = read_token(token_path)
+    is_continued = bool(previous_token) and arguments.command not in ("tour", "load")
+    session = client.create_session(previous_token if is_continued else None)
     desk = HelpDesk(session)
     match arguments.command:
         case "tour":
@@ -176,7 +181,7 @@ def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
             desk.search_tickets(
                 arguments.text, arguments.k, arguments.team, arguments.node, arguments.mode
             )
-    save_token(token_path, session.get_token(), is_continued=is_continued)
+    save_token(token_path, session.get_token(), previous_token, is_continued=is_continued)
 
 
 def main() -> None:

@@ -85,7 +85,7 @@ def test_a_fork_without_hooks_is_detected_by_the_process_id(
         # As in a worker of uWSGI, the connection's thread does not exist.
         session = Client(URLS[0]).create_session()
         with monkeypatch.context() as patch:
-            patch.setattr(threading.Thread, "start", lambda _: None)
+            patch.setattr("_thread.start_new_thread", lambda *_: None)
             with pytest.raises(TidegateError):
                 session.count("notes", timeout_ms=1)
         monkeypatch.setattr(os, "getpid", lambda: -1)

@@ -11,8 +11,9 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 
-from tidegate import Client
+from tidegate import Client, TidegateError
 
 GUIDE_PATH = Path(__file__).parents[3] / "docs/guides/model-switch.md"
 NOTE_COUNT, EDITOR_COUNT, EDITS_PER_PHASE = 300, 3, 8
@@ -100,3 +101,26 @@ def test_the_guide_loses_no_edit_and_revives_no_note(client: Client) -> None:
     assert session.get_collection(guide["ALIAS"]).aliases == (guide["ALIAS"],)
     session.delete_alias(guide["ALIAS"])
     assert session.get_collection(guide["NEW"]).aliases == ()
+
+
+def test_a_save_that_spans_the_last_step_does_not_undo_a_later_delete(client: Client) -> None:
+    session = LongTimeoutSession(client)
+
+    def embed_during_the_last_step(texts: list[str]) -> Any:
+        guide["embed_v2"] = guide["MODELS"][guide["NEW"]] = guide["embed_v1"]
+        guide["save_note"](session, "a", None)
+        guide["switch_searches"](session)
+        guide["finish_switch"](session)
+        return guide["embed_v1"](texts)
+
+    guide: dict[str, Any] = {
+        "embed_v1": functools.partial(embed_texts, 16),
+        "embed_v2": embed_during_the_last_step,
+    }
+    code = "\n".join(re.findall(r"(?s)```python\n(.*?)```", GUIDE_PATH.read_text()))
+    exec(code.replace('"notes', '"spanning-notes'), guide)
+    session.create_collection(guide["OLD"], 16)
+    guide["prepare_switch"](session, 16)
+    with pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
+        guide["save_note"](session, "a", {"text": "first"})
+    assert session.count(guide["NEW"]).count == 0

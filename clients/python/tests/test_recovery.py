@@ -1,8 +1,10 @@
 """The client goes on after faults of nodes, of the network and of its own process."""
 
+import _thread
 import contextlib
 import gc
 import socket
+import sys
 import threading
 import time
 from unittest.mock import MagicMock
@@ -79,25 +81,26 @@ def test_connection_works_after_a_thread_failed_to_start(
     with Client(URLS[0]) as client:
         session = client.create_session()
         with monkeypatch.context() as patch:
-            patch.setattr(threading.Thread, "start", MagicMock(side_effect=RuntimeError("limit")))
+            patch.setattr(_thread, "start_new_thread", MagicMock(side_effect=RuntimeError("limit")))
             with pytest.raises(TidegateError, match=r"UNAVAILABLE.*limit"):
                 session.delete("notes", ["a"], timeout_ms=100)
         assert session.count("notes", timeout_ms=TIMEOUT_MS).served_by == "r0"
 
 
 def test_threads_end_once_a_client_and_its_sessions_are_unreferenced(network: Network) -> None:
-    start_nodes(network, 7, URLS[:1])
-    other_threads = set(threading.enumerate())
+    [node] = start_nodes(network, 7, URLS[:1])
+    thread_ids: set[int] = set()
+    node.on_request = lambda *_: thread_ids.add(threading.get_ident())
     session = Client(URLS[0]).create_session()
     gc.collect()
     session.count("notes", timeout_ms=TIMEOUT_MS)
-    [thread] = set(threading.enumerate()) - other_threads
+    [thread_id] = thread_ids
     del session
     deadline = time.monotonic() + 20
-    while thread.is_alive():
+    while thread_id in sys._current_frames():
         assert time.monotonic() < deadline
         gc.collect()
-        thread.join(0.05)
+        time.sleep(0.05)
 
 
 @pytest.mark.parametrize("progress", [False, True])

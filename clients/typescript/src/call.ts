@@ -41,6 +41,8 @@ export class Call {
   readonly #startedAt = performance.now();
   #lastError: TidegateError | undefined;
   #overloadEndTime = 0;
+  /** Whether the retry of an `OVERLOADED` attempt has yet to be paid for. */
+  #needsRetryCredit = false;
   #clusterId: string | undefined;
   #wake: (() => void) | undefined;
 
@@ -102,6 +104,7 @@ export class Call {
         this.#options.deadline.getRemainingMs(this.#overloadEndTime) > 0 &&
         this.#router.withdrawRetryCredit(now);
       if (!canRetry && this.#attempts.size === 0) return false;
+      this.#needsRetryCredit = !canRetry;
     }
     // A node's answer explains more than a later connection failure.
     if (!isDisconnected || !this.#lastError) this.#lastError = error;
@@ -152,7 +155,8 @@ export class Call {
       now,
       this.#countFailures,
     );
-    if (endpoint) this.#startAttempt(endpoint, now);
+    if (endpoint && (!this.#needsRetryCredit || this.#router.withdrawRetryCredit(now)))
+      this.#startAttempt(endpoint, now);
     return undefined;
   }
 
@@ -190,7 +194,8 @@ export class Call {
   }
 
   #startAttempt(endpoint: Endpoint, now: number): void {
-    const { tokens, deadline, write } = this.#options;
+    const { tokens, deadline, nodeId, write } = this.#options;
+    this.#needsRetryCredit = false;
     const controller = new AbortController();
     const attempt: Attempt = { endpoint, startedAt: now, controller, isDownloading: false };
     const timeoutMs = Math.max(Math.round(deadline.getRemainingMs(now)), 1);
@@ -199,6 +204,7 @@ export class Call {
     const response = endpoint.sendRequest({
       ...this.#request.createMessage(tokens, timeoutMs, write?.openCopy()),
       clusterId: this.#clusterId,
+      nodeId,
       signal: controller.signal,
       onDownloadStart: () => this.#keepDownload(attempt),
     });

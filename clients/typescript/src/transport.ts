@@ -13,6 +13,8 @@ export interface HttpRequest {
   body?: string;
   /** A node of any other cluster refuses the request. */
   clusterId?: string | undefined;
+  /** Any other node refuses the request. */
+  nodeId?: string | undefined;
   signal: AbortSignal;
   /** Called when the headers of a successful response have arrived. */
   onDownloadStart?: () => void;
@@ -56,10 +58,10 @@ export class Transport {
 
   /** Never rejects. The error is `OUTCOME_UNKNOWN` unless the request certainly had no effect. */
   async sendRequest(url: string, request: HttpRequest): Promise<Outcome> {
-    const { method, path, body, clusterId, signal } = request;
-    const headers = clusterId
-      ? { ...this.#headers, "tidegate-cluster-id": clusterId }
-      : this.#headers;
+    const { method, path, body, clusterId, nodeId, signal } = request;
+    const headers = { ...this.#headers };
+    if (clusterId) headers["tidegate-cluster-id"] = clusterId;
+    if (nodeId) headers["tidegate-node-id"] = nodeId;
     try {
       const response = await (this.#fetch ?? fetch)(url + path, {
         method,

@@ -36,6 +36,10 @@ _ProgressBar.set_lock(TqdmDefaultWriteLock.th_lock)
 register_child_handler(_replace_progress_lock)
 
 
+class PartialLoadError(TidegateError):
+    """The error of one batch, after another batch has committed."""
+
+
 def _is_outcome_unknown(error: Exception) -> bool:
     return isinstance(error, TidegateError) and error.code == ErrorCode.OUTCOME_UNKNOWN
 
@@ -93,11 +97,14 @@ class BulkLoad:
         """Return the error of a batch that may still commit, or else that of the first batch."""
         errors = [self._errors[row] for row in sorted(self._errors)]
         error = next(filter(_is_outcome_unknown, errors), errors[0])
-        if isinstance(error, TidegateError):
-            error.message += (
-                f"; the first {min(self._errors)} rows are saved, and later ones may be"
-            )
-        return error
+        if not isinstance(error, TidegateError):
+            return error
+        error.message += f"; the first {min(self._errors)} rows are saved, and later ones may be"
+        if not self._commit_timestamp:
+            return error
+        partial_error = PartialLoadError(error.code, error.message)
+        vars(partial_error).update(vars(error))
+        return partial_error
 
     def _advance_batch(self, rows: range, context: Context, now: float) -> float:
         try:

@@ -12,7 +12,7 @@ from typing import Generic, TypeVar
 
 from tidegate import _messages_pb2 as messages
 from tidegate._connection import Outcome
-from tidegate._encoding import has_generated_id_marker, renew_old_request_id
+from tidegate._encoding import has_generated_id_marker, is_request_id_old, renew_request_id
 from tidegate._errors import (
     ACCESS_CODES,
     RETRYABLE_CODES,
@@ -132,6 +132,8 @@ class Call(Generic[T]):
         self._tried_members: list[Member] = []
         self._repeat_time = math.inf
         """From when a hedge may go to a member that has refused this read."""
+        self._overload_end_time: float | None = None
+        """From when a write that got `OVERLOADED` may send a copy beside its pending ones."""
         self._outcomes: deque[tuple[int, Outcome]] = deque()
         self._last_error: TidegateError | None = None
         self._has_uncertain_attempt = False
@@ -167,7 +169,7 @@ class Call(Generic[T]):
                 if self._is_read:
                     context.cluster.record_read_latency(now - self._started_at)
                 result, token = self._parse_response(outcome)
-                context.token.merge_token(token, covered_token=self._options.token)
+                self._merge_result_token(context, token)
                 return Done(result)
 
         final_time = self._deadline + _RESPONSE_GRACE_SECONDS
@@ -193,6 +195,16 @@ class Call(Generic[T]):
             self._minimum = (
                 _NEWEST_TIMESTAMP if is_strong else get_token_timestamp(self._options.token)
             )
+
+    def _merge_result_token(self, context: Context, token: str) -> None:
+        try:
+            context.token.merge_token(token, covered_token=self._options.token)
+        except TidegateError as error:
+            if self._is_read:
+                raise
+            message = f"the write applied, but the session cannot merge its token: {error.message}"
+            unknown_outcome = TidegateError(ErrorCode.OUTCOME_UNKNOWN, message)
+            raise self._convert_final_error(unknown_outcome) from None
 
     def _convert_connect_error(
         self, context: Context, member: Member, error: TidegateError
@@ -252,7 +264,7 @@ class Call(Generic[T]):
             self._tried_members = pending
             if pending and not cluster.should_fail_over(pending, now):
                 return None
-            if self._has_timely_upload(now):
+            if self._has_timely_upload(now) or (pending and now < (self._overload_end_time or 0)):
                 return None
         tried = self._tried_members
         member = None
@@ -268,8 +280,11 @@ class Call(Generic[T]):
             # The pending attempts may be on paused nodes.
             self._tried_members, self._repeat_time = pending, math.inf
             self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
-        is_hedge = member is not None and bool(pending) and self._is_read
-        return None if is_hedge and not cluster.withdraw_retry_credit() else member
+        adds_load = bool(pending) and (self._is_read or self._overload_end_time is not None)
+        if member is None or (adds_load and not cluster.withdraw_retry_credit()):
+            return None
+        self._overload_end_time = None
+        return member
 
     def _can_add_attempt(self, context: Context, member: Member, now: float) -> bool:
         """Apply `_MAX_CONCURRENT_ATTEMPTS`, unless that leaves the request on paused nodes."""
@@ -301,9 +316,8 @@ class Call(Generic[T]):
         if member is not None:
             id = self._frame.requests[0].id = next(context.cluster.request_ids)
             self._options.timeout_ms = max(round((self._deadline - now) * 1000), 1)
-            can_renew_id = self._is_id_generated and not self._may_have_applied()
-            if can_renew_id and isinstance(self._options, messages.WriteOptions):
-                renew_old_request_id(self._options)
+            if self._is_id_generated and isinstance(self._options, messages.WriteOptions):
+                self._renew_old_request_id(self._options)
             frame = self.encode_frame()
             byte_count = len(frame) + _MAX_ID_GROWTH_BYTES
             if byte_count > MAX_REQUEST_BYTES and not self._is_size_checked:
@@ -324,8 +338,21 @@ class Call(Generic[T]):
                 receive_outcome,
                 is_write=not self._is_read,
                 required_version=_get_required_version(self._frame.requests[0]),
+                required_node_id=self._node_id,
             )
         self._next_attempt_time = now + self._get_check_delay(context)
+
+    def _renew_old_request_id(self, options: messages.WriteOptions) -> None:
+        """Replace an old `request_id` unless a copy was sent. Queued copies are withdrawn."""
+        if self._has_uncertain_attempt or not is_request_id_old(options.request_id):
+            return
+        self._attempts = {
+            id: member
+            for id, member in self._attempts.items()
+            if not member.connection.cancel_unsent_request(id)
+        }
+        if not self._attempts:
+            renew_request_id(options)
 
     def _handle_failure(
         self, context: Context, member: Member, error: TidegateError, now: float
@@ -344,6 +371,9 @@ class Call(Generic[T]):
         if self._is_read and not is_disconnected:
             self._repeat_time = now + delay
         if self._attempts:
+            if is_overloaded and not self._is_read:
+                self._overload_end_time = now + delay
+                self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
             return
 
         can_switch_node = self._node_id is None and (self._is_read or is_disconnected)

@@ -7,6 +7,7 @@ from typing import Self
 
 from tidegate._cluster import Cluster
 from tidegate._errors import create_argument_error
+from tidegate._fork import reset_if_forked
 from tidegate._session import AsyncSession, Session, Tokens
 from tidegate._stream import Credentials
 from tidegate._token import TokenCell
@@ -67,8 +68,9 @@ class Client:
         return self.create_session(token).to_async()
 
     def list_node_ids(self) -> list[str]:
-        """Return the ids of the members that earlier requests have discovered."""
-        return sorted({member.node_id for member in self._cluster.members} - {""})
+        """Return the ids of the members, which the first request discovers."""
+        reset_if_forked()
+        return self._cluster.list_node_ids()
 
     def close(self) -> None:
         """Close the connections and stop their threads. Pending requests fail."""

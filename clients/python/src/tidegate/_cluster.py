@@ -2,8 +2,10 @@
 
 import itertools
 import threading
+import time
 import weakref
 from collections.abc import Callable, Collection, Iterable, Sequence
+from urllib.parse import urlsplit
 
 from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
@@ -18,6 +20,7 @@ from tidegate._stream import Credentials
 
 _DISCOVERY_INTERVAL_SECONDS = 5.0
 _DISCOVERY_RETRY_INTERVAL_SECONDS = 0.25
+_DISCOVERY_TIMEOUT_SECONDS = 5.0
 _MIN_PING_INTERVAL_SECONDS = 0.02
 _MAX_PING_INTERVAL_SECONDS = 1.0
 _REQUESTS_PER_PING = 8
@@ -44,6 +47,7 @@ class Cluster:
         weakref.finalize(self, _close_streams, self._connections).atexit = False
         self.members = [Member(self._create_connection(url), is_seed=True) for url in urls]
         self._listed_count = 0
+        self._is_tls_required = all(urlsplit(url).scheme == "https" for url in urls)
         self._zone = zone
         self._is_discovering = is_discovering
         self._is_closed = False
@@ -67,6 +71,8 @@ class Cluster:
         self._write_target: Member | None = None
         self._lock = threading.Lock()
         self._has_discovered_members = False
+        self._discovered_ids: set[str] = set()
+        """The ids that `members` had after the last current list."""
         self._request_count = 0
         self._maintained_at = 0.0
         self._next_discovery_time = 0.0
@@ -105,6 +111,21 @@ class Cluster:
         """Return the seconds after which an unanswered read is also sent to another node."""
         return self._hedge_delay
 
+    def list_node_ids(self) -> list[str]:
+        """Return the members' ids. While connected, it waits for the first list of members."""
+        deadline = time.monotonic() + _DISCOVERY_TIMEOUT_SECONDS
+        while (
+            not self._has_discovered_members
+            and any(member.connection.state for member in self.members)
+            and (now := time.monotonic()) < deadline
+        ):
+            self.maintain_members(now)
+            time.sleep(_MIN_PING_INTERVAL_SECONDS)
+        return self._get_node_ids()
+
+    def _get_node_ids(self) -> list[str]:
+        return sorted(({member.node_id for member in self.members} | self._discovered_ids) - {""})
+
     def select_member(
         self, minimum: int | None, node_id: str | None, excluded: Collection[Member], now: float
     ) -> Member | None:
@@ -113,7 +134,7 @@ class Cluster:
             raise create_argument_error("the client is closed")
         self.maintain_members(now)
         if node_id is not None and self._has_discovered_members:
-            node_ids = sorted({member.node_id for member in self.members} - {""})
+            node_ids = self._get_node_ids()
             if node_id not in node_ids:
                 raise create_argument_error(f"node_id must be one of {node_ids}, got {node_id!r}")
         allowed = [m for m in self.members if m not in excluded and node_id in (None, m.node_id)]
@@ -213,6 +234,9 @@ class Cluster:
     def _ping_member_if_due(self, member: Member, now: float, is_leader_silent: bool) -> None:
         connection = member.connection
         if state := connection.state:
+            if member.node_id not in ("", state.node_id):
+                # The URL is that of a balancer, and the previous node needs its own again.
+                self._next_discovery_time = 0.0
             member.node_id = state.node_id
         request_count = self._request_count - member.request_count_at_ping
         is_busy = request_count >= _REQUESTS_PER_PING * len(self.members)
@@ -245,9 +269,12 @@ class Cluster:
             members = [member for member in self.members if member.is_seed]
             others = {m.connection.url: m for m in self.members if not m.is_seed}
             listed_urls = {status.url for status in outcome.status.members}
-            self._listed_count = len(outcome.status.members)
+            # A node that starts or catches up reports the members of an earlier time.
+            is_current = outcome.status.is_ready
+            previous_count = 0 if is_current else self._listed_count
+            self._listed_count = max(len(outcome.status.members), previous_count)
             for seed in members:
-                seed.is_listed = False
+                seed.is_listed &= not is_current
                 if state := seed.connection.state:
                     seed.node_id = state.node_id
                 elif self._is_discovering and seed.connection.url not in listed_urls:
@@ -259,25 +286,33 @@ class Cluster:
                     for m in members
                     if status.node_id == m.node_id or status.url == m.connection.url
                 ]
-                if not matches and self._is_discovering:
+                if not matches and self._is_discovering and self._is_url_allowed(status.url):
                     known = others.pop(status.url, None)
                     matches = [known or self._create_member(status.url)]
                     members += matches
                 for member in matches:
                     member.node_id, member.zone = status.node_id, status.zone
                     member.is_listed = True
-            if not outcome.status.is_ready:
-                # A node that catches up reports the members of an earlier time.
+            if is_current:
+                self._discovered_ids = {member.node_id for member in members}
+            else:
                 members += others.values()
                 others = {}
-            self.members, self._has_discovered_members = members, True
+            self.members = members
+            self._has_discovered_members |= is_current
             removed = list(others.values())
             if self._is_discovering:
+                for node in outcome.status.index_nodes:
+                    node.is_ready &= self._is_url_allowed(node.url)
                 removed += self._index_nodes.update_members(
                     outcome.status, self._create_member, requested_at
                 )
         for member in removed:
             member.connection.close()
+
+    def _is_url_allowed(self, url: str) -> bool:
+        """Nodes behind a TLS proxy advertise http URLs, which must not get the key or the rows."""
+        return not self._is_tls_required or urlsplit(url).scheme == "https"
 
     def _create_connection(self, url: str) -> Connection:
         connection = Connection(url, self._credentials, self._binding)

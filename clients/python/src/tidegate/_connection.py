@@ -6,6 +6,7 @@ thread that then reads its responses. No request is sent before the node has sho
 to the expected cluster.
 """
 
+import _thread
 import threading
 import time
 from collections import deque
@@ -63,8 +64,8 @@ class Connection:
         self._queue: deque[tuple[int, bytes]] = deque()
         self._callbacks: dict[int, Callable[[Outcome], None]] = {}
         self._write_ids: set[int] = set()
-        self._required_versions: dict[int, int] = {}
-        """By id, for the requests that were queued before `state` arrived."""
+        self._requirements: dict[int, tuple[int, str | None]] = {}
+        """The required version and node id of each request that was queued before `state`."""
         self._stream: Stream | None = None
         self._is_closed = False
 
@@ -76,19 +77,20 @@ class Connection:
         *,
         is_write: bool = False,
         required_version: int = 0,
+        required_node_id: str | None = None,
     ) -> None:
         """Enqueue an encoded frame with the one request `id`. Any thread may run `callback`."""
         with self._lock:
             if self._is_closed:
                 message = f"the connection to {self.url} is closed"
                 error = TidegateError(ErrorCode.UNAVAILABLE, message)
-            elif self.state and required_version > self.state.max_cluster_version:
-                error = self._create_version_error(required_version, self.state)
+            elif refusal := self._check_requirements(required_version, required_node_id):
+                error = refusal
             elif (start_error := self._start_stream()) is not None:
                 error = start_error
             else:
                 if self.state is None:
-                    self._required_versions[id] = required_version
+                    self._requirements[id] = required_version, required_node_id
                 if is_write:
                     self._write_ids.add(id)
                 self._callbacks[id] = callback
@@ -108,10 +110,20 @@ class Connection:
     def cancel_request(self, id: int) -> None:
         """Forget the request `id`. It is not sent if it is still queued."""
         with self._lock:
-            self._callbacks.pop(id, None)
-            self._write_ids.discard(id)
-            self._required_versions.pop(id, None)
-            self._queue = deque(entry for entry in self._queue if entry[0] != id)
+            self._remove_request(id)
+
+    def cancel_unsent_request(self, id: int) -> bool:
+        """Forget the request `id` if it is still queued, and return whether it was."""
+        with self._lock:
+            if is_queued := any(entry[0] == id for entry in self._queue):
+                self._remove_request(id)
+            return is_queued
+
+    def _remove_request(self, id: int) -> None:
+        self._callbacks.pop(id, None)
+        self._write_ids.discard(id)
+        self._requirements.pop(id, None)
+        self._queue = deque(entry for entry in self._queue if entry[0] != id)
 
     def estimate_upload_seconds(self, id: int) -> float:
         """Return the time until the request `id` has arrived, at the rate of the last upload."""
@@ -138,27 +150,32 @@ class Connection:
         """Start a stream unless one is running, and return the error if that fails."""
         if self._stream is None:
             stream = Stream(self.url, self._credentials)
-            thread = threading.Thread(
-                target=self._run_stream, args=(stream,), name="tidegate", daemon=True
-            )
-            # An interrupt during `start` leaves the thread running.
-            self._stream = stream
             try:
-                thread.start()
+                # `Thread.start` waits for the thread. Under gevent that runs other greenlets,
+                # which would block the process on the locks that the caller holds.
+                _thread.start_new_thread(self._run_stream, (stream,))
             except (RuntimeError, MemoryError) as error:
-                self._stream = None
                 return self._create_connect_error(repr(error))
+            self._stream = stream
         return None
 
     def _create_connect_error(self, cause: str) -> TidegateError:
         return TidegateError(ErrorCode.UNAVAILABLE, f"cannot connect to {self.url}: {cause}")
 
-    def _create_version_error(self, required: int, state: messages.NodeState) -> TidegateError:
-        return TidegateError(
-            ErrorCode.FAILED_PRECONDITION,
-            f"the request requires cluster version {required}, but {self.url} supports only "
-            f"version {state.max_cluster_version}; upgrade the cluster",
-        )
+    def _check_requirements(self, version: int, node_id: str | None) -> TidegateError | None:
+        """Return an error if the connected node is known to be another one or too old."""
+        if (state := self.state) is None:
+            return None
+        if node_id not in (None, state.node_id):
+            message = f"{self.url} now leads to node {state.node_id}, not to {node_id}"
+            return TidegateError(ErrorCode.UNAVAILABLE, message)
+        if version > state.max_cluster_version:
+            return TidegateError(
+                ErrorCode.FAILED_PRECONDITION,
+                f"the request requires cluster version {version}, but {self.url} supports only "
+                f"version {state.max_cluster_version}; upgrade the cluster",
+            )
+        return None
 
     def _enqueue_frame(self, id: int, frame: bytes) -> None:
         self._queue.append((id, frame))
@@ -184,6 +201,10 @@ class Connection:
         return b"".join(frames)
 
     def _run_stream(self, stream: Stream) -> None:
+        with self._lock:
+            if self._stream is not stream:
+                # The exception of a signal handler has interrupted `_start_stream`.
+                return
         cause, refusal = "the stream was closed", None
         try:
             for message in stream.exchange_messages(self._take_frame, self._record_partial_frame):
@@ -231,11 +252,11 @@ class Connection:
             self.state, self.foreign_cluster_id = frame.state, None
             self.connect_error, self.download = None, None
             outcomes: list[tuple[int, Outcome]] = [(item.id, item) for item in frame.responses]
-            while self._required_versions:
-                id, version = self._required_versions.popitem()
-                if version > frame.state.max_cluster_version:
+            while self._requirements:
+                id, requirements = self._requirements.popitem()
+                if error := self._check_requirements(*requirements):
                     self._queue = deque(entry for entry in self._queue if entry[0] != id)
-                    outcomes.append((id, self._create_version_error(version, frame.state)))
+                    outcomes.append((id, error))
             self._write_ids.difference_update(id for id, _ in outcomes)
             answers = [(self._callbacks.pop(id, None), outcome) for id, outcome in outcomes]
         for callback, response in answers:
@@ -251,7 +272,7 @@ class Connection:
             callbacks, self._callbacks = self._callbacks, {}
             self._queue.clear()
             self._write_ids.clear()
-            self._required_versions.clear()
+            self._requirements.clear()
             self.download, self.upload = None, Upload()
             if self.state is None:
                 self.connect_error = create_unsent_error()

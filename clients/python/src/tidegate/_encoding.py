@@ -74,6 +74,14 @@ def check_id_sequence(name: str, ids: object) -> None:
         )
 
 
+def check_order(name: str, values: object) -> None:
+    """Refuse a set as an argument whose elements are paired with those of another."""
+    if isinstance(values, set | frozenset) and len(values) > 1:
+        raise create_argument_error(
+            f"{name} must be a sequence, got a {type(values).__name__}, which has no order"
+        )
+
+
 def convert_ids(name: str, ids: Iterable[RowId]) -> list[str]:
     """Return `ids` as strings. Integers are written in decimal, and UUIDs with hyphens."""
     check_id_sequence(name, ids)
@@ -99,6 +107,8 @@ def convert_rows(
     ids: Iterable[RowId], vectors: ArrayLike, attributes: Sequence[Attributes | None] | None
 ) -> tuple[list[str], NDArray[Any], Sequence[Attributes | None]]:
     """Return the three columns of some rows, after checking that their lengths agree."""
+    check_order("ids", ids)
+    check_order("attributes", attributes)
     id_list, matrix = convert_ids("ids", ids), convert_array("vectors", vectors, 2)
     if isinstance(attributes, Mapping):
         raise create_argument_error("attributes must be a sequence with one mapping for each id")
@@ -142,11 +152,15 @@ def set_write_options(message: messages.WriteOptions, options: WriteOptions) -> 
     message.request_id = options.get("request_id") or _create_uuid7()
 
 
-def renew_old_request_id(message: messages.WriteOptions) -> None:
-    """Replace the generated `request_id` in `message` if it could expire before a commit."""
-    age_ms = time.time_ns() // 1_000_000 - (uuid.UUID(message.request_id).int >> 80)
-    if age_ms >= _REQUEST_ID_RENEWAL_AGE_MS:
-        message.request_id = _create_uuid7()
+def is_request_id_old(request_id: str) -> bool:
+    """Return whether the generated `request_id` could expire before a commit."""
+    age_ms = time.time_ns() // 1_000_000 - (uuid.UUID(request_id).int >> 80)
+    return age_ms >= _REQUEST_ID_RENEWAL_AGE_MS
+
+
+def renew_request_id(message: messages.WriteOptions) -> None:
+    """Give `message` a new `request_id`."""
+    message.request_id = _create_uuid7()
 
 
 def has_generated_id_marker(request_id: str) -> bool:

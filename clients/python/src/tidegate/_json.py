@@ -7,6 +7,7 @@ import enum
 import json
 import math
 import sys
+import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -130,19 +131,21 @@ def _is_polars_map(polars: Any, dtype: Any) -> bool:
     return hasattr(polars, "Map") and isinstance(dtype, polars.Map)
 
 
-def _has_nanoseconds(polars: Any, dtype: Any) -> bool:
+def _is_changed_by_to_list(polars: Any, dtype: Any) -> bool:
     if dtype == polars.Struct:
-        return any(_has_nanoseconds(polars, field.dtype) for field in dtype.fields)
+        return any(_is_changed_by_to_list(polars, field.dtype) for field in dtype.fields)
     if _is_polars_map(polars, dtype):
-        return _has_nanoseconds(polars, dtype.value)
+        return _is_changed_by_to_list(polars, dtype.value)
     if isinstance(dtype, polars.List | polars.Array):
-        return _has_nanoseconds(polars, dtype.inner)
+        return _is_changed_by_to_list(polars, dtype.inner)
+    if dtype.is_float():
+        return bool(dtype != polars.Float64)
     return bool(dtype == polars.Time or (dtype == polars.Datetime and dtype.time_unit == "ns"))
 
 
 def _list_polars_values(polars: Any, series: Any) -> Any:
-    """Return `series.to_list()`, except that times keep their nanoseconds."""
-    if not _has_nanoseconds(polars, series.dtype):
+    """Return `series.to_list()`, except that times and narrow floats keep their precision."""
+    if not _is_changed_by_to_list(polars, series.dtype):
         return series.to_list()
     values = series.drop_nulls()
     elements: Iterator[object]
@@ -189,10 +192,10 @@ def _convert_array(value: Any) -> Any:
 
 
 def _convert_dataclass(value: Any) -> dict[str, object]:
-    """Return the public attributes of `value`, as orjson does."""
-    has_slots = "__slots__" in vars(type(value))
-    names = [field.name for field in dataclasses.fields(value)] if has_slots else vars(value)
-    return {name: getattr(value, name) for name in names if not name.startswith("_")}
+    """Return the public fields and instance attributes of `value`. An unset field is omitted."""
+    names = [*(field.name for field in dataclasses.fields(value)), *getattr(value, "__dict__", ())]
+    public_names = (name for name in names if not name.startswith("_"))
+    return {name: getattr(value, name) for name in public_names if hasattr(value, name)}
 
 
 def _convert_value(value: Any) -> object:
@@ -204,6 +207,8 @@ def _convert_value(value: Any) -> object:
         return _convert_numpy_scalar(value)
     if isinstance(value, datetime.date | datetime.time):
         return _format_date_or_time(value)
+    if isinstance(value, uuid.UUID):
+        return str(value)
     if isinstance(value, Mapping):
         return dict(value)
     if isinstance(value, enum.Enum):

@@ -150,6 +150,7 @@ def _pair_queries(
     """Return the encoded vector and the text of each search of a batch."""
     if vectors is None and texts is None:
         raise create_argument_error("search_batch needs vectors, texts or both")
+    encoding.check_order("texts", texts)
     text_list = [] if texts is None else encoding.convert_strings("texts", texts)
     if vectors is None:
         return [(None, text) for text in text_list]

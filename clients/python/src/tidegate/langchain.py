@@ -30,7 +30,8 @@ from tidegate import (
     TidegateError,
     VectorType,
 )
-from tidegate._encoding import check_id_sequence, convert_ids
+from tidegate._bulk_load import PartialLoadError
+from tidegate._encoding import check_id_sequence, check_order, convert_ids
 from tidegate._errors import create_argument_error
 
 SearchMode: TypeAlias = Literal["vector", "text", "hybrid"]
@@ -59,9 +60,14 @@ def _split_ids(ids: Iterable[RowId], batch_size: int) -> Iterator[list[str]]:
         yield unique_ids[start : start + batch_size]
 
 
-def _fill_ids(ids: Iterable[RowId | None]) -> list[str]:
+def _fill_ids(ids: Iterable[RowId | None]) -> tuple[list[str], list[str]]:
+    """Return `ids` with a new one for each that is missing, and the new ones."""
     check_id_sequence("ids", ids)
-    return convert_ids("ids", [uuid.uuid4() if id is None or id == "" else id for id in ids])
+    check_order("ids", ids)
+    values = list(ids)
+    new_ids = {i: str(uuid.uuid4()) for i, id in enumerate(values) if id is None or id == ""}
+    filled: list[Any] = [new_ids.get(index, id) for index, id in enumerate(values)]
+    return convert_ids("ids", filled), list(new_ids.values())
 
 
 def _add_document_ids(documents: list[Document], arguments: dict[str, Any]) -> dict[str, Any]:
@@ -221,6 +227,8 @@ class TidegateVectorStore(VectorStore):
         session = self._select_session(session)
         time_keys = () if current_time is None else ("created_at", "last_accessed_at")
         default_metadata = dict.fromkeys(time_keys, current_time)
+        if metadatas or ids is not None:
+            check_order("texts", texts)
         texts = list(texts)
         if not texts:
             return []
@@ -231,20 +239,25 @@ class TidegateVectorStore(VectorStore):
                     f"metadata has the key {self._text_key!r}; choose another text_key"
                 )
             attributes.append({**default_metadata, **metadata, self._text_key: text})
-        row_ids = _fill_ids([None] * len(texts) if ids is None else ids)
+        row_ids, new_ids = _fill_ids([None] * len(texts) if ids is None else ids)
         batch_size = batch_size or len(texts)
         batches = (texts[start : start + batch_size] for start in range(0, len(texts), batch_size))
         vectors = np.concatenate([self._embedding.embed_documents(batch) for batch in batches])
 
         def load_rows() -> list[str]:
-            session.bulk_load(
-                self.collection,
-                row_ids,
-                vectors,
-                attributes,
-                progress=False,
-                batch_timeout_ms=batch_timeout_ms,
-            )
+            try:
+                session.bulk_load(
+                    self.collection,
+                    row_ids,
+                    vectors,
+                    attributes,
+                    progress=False,
+                    batch_timeout_ms=batch_timeout_ms,
+                )
+            except PartialLoadError as error:
+                if error.code in (ErrorCode.NOT_FOUND, ErrorCode.OUTCOME_UNKNOWN):
+                    raise
+                raise self._undo_load(session, error, row_ids, new_ids, batch_timeout_ms) from None
             return row_ids
 
         if self._is_collection_checked:
@@ -253,6 +266,22 @@ class TidegateVectorStore(VectorStore):
         self._prepare_collection(session, vectors.shape[1])
         self._is_collection_checked = True
         return load_rows()
+
+    def _undo_load(
+        self,
+        session: Session,
+        error: PartialLoadError,
+        row_ids: list[str],
+        new_ids: list[str],
+        timeout_ms: int,
+    ) -> TidegateError:
+        """Delete the rows `new_ids`, which a repeat would not replace, and return the error."""
+        with contextlib.suppress(TidegateError):
+            if new_ids:
+                self.delete(new_ids, session=session, timeout_ms=timeout_ms)
+            if len(new_ids) == len(row_ids):
+                return TidegateError(error.code, f"{error.message}; they were deleted again")
+        return TidegateError(ErrorCode.OUTCOME_UNKNOWN, f"a batch of documents got {error}")
 
     def _prepare_collection(self, session: Session, dimension: int) -> None:
         """Create the collection or check its metric, and add the text index if it needs one."""
@@ -286,7 +315,7 @@ class TidegateVectorStore(VectorStore):
             raise ValueError("delete needs ids or filter")
         session = self._select_session(session)
         is_single_write = kwargs.get("conditions") or kwargs.get("request_id")
-        with _ignore_missing_collection():
+        try:
             if ids is None:
                 session.delete(self.collection, filter=filter, **kwargs)
             else:
@@ -294,7 +323,19 @@ class TidegateVectorStore(VectorStore):
                 # An empty write still checks `kwargs`, such as `conditions`.
                 batches = list(_split_ids(ids, batch_size)) or [[]]
                 self._delete_batches(session, batches, filter=filter, **kwargs)
+        except TidegateError as error:
+            if error.code != ErrorCode.NOT_FOUND:
+                raise
+            # The missing collection may be that of a condition.
+            if kwargs.get("conditions") and self._has_collection(session):
+                raise
         return True
+
+    def _has_collection(self, session: Session) -> bool:
+        with _ignore_missing_collection():
+            session.get_collection(self.collection, timeout_ms=_BATCH_TIMEOUT_MS)
+            return True
+        return False
 
     def _delete_batches(self, session: Session, batches: list[list[str]], **options: Any) -> None:
         # The node would refuse such an id only after the first batch has applied.
