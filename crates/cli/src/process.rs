@@ -20,6 +20,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub struct StopSignals {
     interrupt: Signal,
     terminate: Signal,
+    has_received_interrupt: bool,
 }
 
 impl StopSignals {
@@ -27,14 +28,24 @@ impl StopSignals {
         Ok(Self {
             interrupt: signal(SignalKind::interrupt())?,
             terminate: signal(SignalKind::terminate())?,
+            has_received_interrupt: false,
         })
     }
 
     pub async fn receive(&mut self) {
         tokio::select! {
-            _ = self.interrupt.recv() => {}
+            _ = self.interrupt.recv() => self.has_received_interrupt = true,
             _ = self.terminate.recv() => {}
         }
+    }
+
+    /// Waits for the second SIGINT. SIGTERM does not count, because a supervisor sends it beside
+    /// the signal that its process group has received.
+    pub async fn receive_repeated_interrupt(&mut self) {
+        while !self.has_received_interrupt {
+            self.receive().await;
+        }
+        self.interrupt.recv().await;
     }
 }
 

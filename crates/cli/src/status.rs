@@ -11,7 +11,7 @@ use tidegate_core::Timestamp;
 use tidegate_log::{RecoveryCause, format_node_id};
 use tidegate_server::{BuildVersion, NodeStatus, Progress};
 
-use crate::admin_client::{AdminClient, NodeArgs, has_leader, is_loading};
+use crate::admin_client::{NodeArgs, has_leader, is_loading};
 
 const MAX_PRINTED_INDEXES: usize = 100;
 
@@ -46,7 +46,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         if node_id == status.node_id && (is_member || is_index_node(&status)) {
             return client.get_status().await;
         }
-        let client = AdminClient::new(url, &args.node.credentials)?;
+        let client = args.node.create_member_client(url)?;
         let own = client.get_status().await?;
         // A member that refills an empty disk has no cluster yet.
         let cluster_id = own.cluster_id.as_ref().or(status.cluster_id.as_ref());

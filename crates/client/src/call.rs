@@ -95,6 +95,8 @@ pub(crate) struct Call<'a, O> {
     tried_nodes: NodeList,
     /// From when a hedge may go to a node that has refused this read.
     repeat_time: Option<Instant>,
+    /// From when a write that got `OVERLOADED` may send a copy beside its pending ones.
+    overload_end_time: Option<Instant>,
     backoff: Duration,
     last_error: Option<Error>,
     has_uncertain_attempt: bool,
@@ -113,6 +115,7 @@ impl<'a, O: Operation> Call<'a, O> {
             attempts: Attempts::default(),
             tried_nodes: NodeList::new(),
             repeat_time: None,
+            overload_end_time: None,
             backoff: INITIAL_BACKOFF,
             last_error: None,
             is_deadline_strict: true,
@@ -365,7 +368,12 @@ impl<'a, O: Operation> Call<'a, O> {
 
     fn send_to(&mut self, mut target: Target, request: O, now: Instant) {
         self.tried_nodes.push(Arc::clone(&target.node));
-        let response = target.connection.call(request);
+        let node_id = match self.settings.route {
+            Route::Only(node_id) => Some(node_id.clone()),
+            _ => None,
+        };
+        let response = target.connection.call_node(request, node_id);
+        self.overload_end_time = None;
         target.attempt_id = Some(response.id);
         self.attempts.push(target, response, now);
     }
@@ -452,6 +460,7 @@ impl<'a, O: Operation> Call<'a, O> {
             self.select_hedge_target(&mut cluster, now)
         } else if cluster.should_fail_over(self.settings.route, &self.tried_nodes, now)
             && !self.has_timely_upload(now)
+            && self.overload_end_time.is_none_or(|time| time <= now)
         {
             let node = self.select_node(&mut cluster, now);
             let node = node.filter(|target| !self.is_equally_congested(target, now));
@@ -464,6 +473,9 @@ impl<'a, O: Operation> Call<'a, O> {
                             .tried_nodes
                             .iter()
                             .any(|node| cluster.is_reachable(node)))
+            })
+            .filter(|_| {
+                self.overload_end_time.is_none() || cluster.retry_policy.try_admit_attempt(now)
             })
         } else {
             None
@@ -507,6 +519,10 @@ impl<'a, O: Operation> Call<'a, O> {
             self.repeat_time = Some(now + backoff);
         }
         if !self.attempts.is_empty() {
+            if code == ErrorCode::Overloaded && !self.is_read() {
+                self.overload_end_time = Some(now + backoff);
+                self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+            }
             return Some(now + self.get_check_delay(&cluster));
         }
 
@@ -617,6 +633,34 @@ mod tests {
                 }
             }
             call.send_next_attempt(start + Duration::from_millis(1000 + report_age_ms));
+            assert_eq!(call.attempts.iter_targets().len(), expected_count);
+        }
+    }
+
+    /// The test never yields, so no node connects or answers.
+    #[tokio::test]
+    async fn copy_after_an_overload_waits_for_the_hint_and_needs_credit() {
+        for (delay_ms, has_credit, expected_count) in
+            [(500, true, 1), (1000, false, 1), (1000, true, 2)]
+        {
+            let urls = ["http://127.0.0.1:1", "http://127.0.0.1:2"].map(String::from);
+            let cluster =
+                Mutex::new(Cluster::new(&urls, Default::default(), Instant::now()).unwrap());
+            let settings = CallSettings {
+                route: &Route::Any,
+                kind: RequestKind::Write,
+                timeout_ms: 10_000,
+                set_timeout_ms: |_, _| {},
+                renew_request_id: None,
+            };
+            let mut call = Call::new(&cluster, WriteRequest::default(), settings);
+            let start = call.started_at;
+            call.send_next_attempt(start);
+            let node = Arc::clone(&call.tried_nodes[0]);
+            call.handle_failure(&node, Error::overloaded("full", 1000), start);
+            let now = start + Duration::from_millis(delay_ms);
+            while !has_credit && cluster.lock().retry_policy.try_admit_attempt(now) {}
+            call.send_next_attempt(now);
             assert_eq!(call.attempts.iter_targets().len(), expected_count);
         }
     }

@@ -136,6 +136,8 @@ impl Client {
             .connection
             .cluster
             .get_or_insert_with(|| ClusterBinding::from_seeds(&urls, None));
+        let requires_tls = &mut options.connection.requires_tls;
+        requires_tls.get_or_insert_with(|| urls.iter().all(|url| crate::is_tls_url(url)));
         let cluster = Cluster::new(&urls, options.clone(), Instant::now())?;
         Ok(Self {
             index_nodes: Arc::new(IndexNodes {

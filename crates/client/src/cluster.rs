@@ -214,7 +214,8 @@ impl Cluster {
             }
         }
         let listed = self.members.iter().filter(|member| member.is_listed);
-        self.listed_count = statuses.len().max(listed.count());
+        let previous_count = if is_current { 0 } else { self.listed_count };
+        self.listed_count = statuses.len().max(listed.count()).max(previous_count);
         if describe_members(&self.members) != previous {
             self.reset_router(now);
         }

@@ -134,6 +134,7 @@ impl Connection {
             options: options.clone(),
             peer_cluster_id: None,
             peer_max_version: 0,
+            peer_node_id: String::new(),
             pacer: Pacer::new(options.linger, Instant::now()),
             in_flight: HashMap::new(),
         };
@@ -224,7 +225,16 @@ impl Connection {
     ///
     /// The future has no timeout. Dropping it cancels a read. It cancels another request only if
     /// that is not yet sent, except with [`ConnectionOptions::is_proxy`].
-    pub fn call<O: Operation>(&self, mut request: O) -> PendingResponse<O> {
+    pub fn call<O: Operation>(&self, request: O) -> PendingResponse<O> {
+        self.call_node(request, None)
+    }
+
+    /// Like [`Self::call`], but gives `UNAVAILABLE` if the URL leads to a node other than `node_id`.
+    pub(crate) fn call_node<O: Operation>(
+        &self,
+        mut request: O,
+        node_id: Option<String>,
+    ) -> PendingResponse<O> {
         let (responder, receiver) = oneshot::channel();
         let id = self.shared.next_request_id.fetch_add(1, Ordering::Relaxed);
         let merge_result = request.merge_tokens();
@@ -250,6 +260,7 @@ impl Connection {
                 body,
                 byte_count,
                 responder,
+                node_id,
             });
         }
         PendingResponse {
@@ -314,6 +325,7 @@ struct Driver {
     peer_cluster_id: Option<u64>,
     /// The highest cluster version that this node supports.
     peer_max_version: u32,
+    peer_node_id: String,
     pacer: Pacer,
     in_flight: HashMap<u64, SentRequest>,
 }
@@ -387,6 +399,7 @@ impl Driver {
             })?;
         self.peer_cluster_id = state.cluster_id;
         self.peer_max_version = state.max_cluster_version;
+        self.peer_node_id.clone_from(&state.node_id);
         self.check_peer()
             .await
             .map_err(|cause| self.create_connect_error(&cause))?;
@@ -422,6 +435,17 @@ impl Driver {
             self.shared.url, self.peer_max_version
         );
         Err(Error::new(ErrorCode::FailedPrecondition, message))
+    }
+
+    /// Behind a balancer, each stream can lead to another node.
+    fn check_peer_node_id(&self, node_id: Option<&str>) -> Result<()> {
+        match node_id.filter(|&node_id| node_id != self.peer_node_id) {
+            Some(node_id) => Err(Error::unavailable(format!(
+                "{} now leads to node {}, not to {node_id}",
+                self.shared.url, self.peer_node_id
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn create_connect_error(&self, cause: &str) -> Error {
@@ -541,7 +565,8 @@ impl Driver {
         let mut requests = Vec::with_capacity(taken.len());
         for queued in taken {
             let id = queued.id;
-            if let Err(error) = self.check_peer_version(&queued.body) {
+            let checked = self.check_peer_node_id(queued.node_id.as_deref());
+            if let Err(error) = checked.and_then(|()| self.check_peer_version(&queued.body)) {
                 let _ = queued.responder.send(Err(error));
             } else if self.shared.is_proxy && is_cancellable(&queued.body) {
                 let (channels, metadata) = (Arc::clone(channels), self.metadata.clone());

@@ -4,10 +4,8 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
-use tidegate_core::resolver::resolve_address;
+use tidegate_core::resolver::{connect_to_any, resolve_address};
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, Result};
 use tidegate_proto::StatusRequest;
@@ -17,7 +15,7 @@ use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Uri};
-use tower::{BoxError, ServiceExt};
+use tower::BoxError;
 
 use crate::ClusterBinding;
 
@@ -45,6 +43,9 @@ pub struct ConnectionOptions {
     /// Whether a node passes its callers' requests on. Dropping the future of a row read or of a
     /// costly write then also cancels it after it was sent, and such requests share no frames.
     pub is_proxy: bool,
+    /// Whether `http` URLs are refused. By default, a client refuses those that it discovers if all
+    /// its own URLs are `https`.
+    pub requires_tls: Option<bool>,
 }
 
 impl Default for ConnectionOptions {
@@ -55,6 +56,7 @@ impl Default for ConnectionOptions {
             linger: Duration::from_millis(4),
             cluster: None,
             is_proxy: false,
+            requires_tls: None,
         }
     }
 }
@@ -122,6 +124,17 @@ impl ConnectionOptions {
         Ok(Some(value))
     }
 
+    /// Refuses a `url` that would get the key and the rows in plain text, if TLS is required.
+    pub fn check_scheme(&self, url: &str) -> Result<()> {
+        if self.requires_tls == Some(true) && !is_tls_url(url) {
+            return Err(Error::invalid_argument(format!(
+                "{} is not an https URL, and would get the API key in plain text",
+                quote(url)
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns the metadata of a call.
     pub(crate) fn build_metadata(&self) -> Result<MetadataMap> {
         let mut metadata = MetadataMap::new();
@@ -132,9 +145,16 @@ impl ConnectionOptions {
     }
 }
 
+/// Returns whether the scheme of `url` is `https`.
+pub fn is_tls_url(url: &str) -> bool {
+    url.parse::<Uri>()
+        .is_ok_and(|uri| uri.scheme_str() == Some("https"))
+}
+
 /// Returns a channel to `url` for unary calls. It connects on first use.
 pub fn open_channel(url: &str, options: &ConnectionOptions) -> Result<Channel> {
-    Ok(build_endpoint(url, options)?.connect_lazy())
+    let endpoint = build_endpoint(url, options)?;
+    Ok(endpoint.connect_with_connector_lazy(tower::service_fn(connect_socket)))
 }
 
 /// Returns a connected channel to `url`. It does not reconnect, because that could reach another node.
@@ -195,21 +215,35 @@ pub async fn prefetch_address(url: &str) {
     }
 }
 
+async fn connect_socket(uri: Uri) -> Result<TokioIo<TcpStream>, BoxError> {
+    let host = uri.host().ok_or("the URL has no host")?;
+    let default_port = if uri.scheme_str() == Some("https") {
+        443
+    } else {
+        80
+    };
+    let mut addresses = Vec::from_iter(resolve_host(host.to_owned()).await?);
+    for address in &mut addresses {
+        address.set_port(uri.port_u16().unwrap_or(default_port));
+    }
+    let stream = connect_to_any(addresses).await?;
+    stream.set_nodelay(true)?;
+    tidegate_core::congestion::select_cubic(&stream);
+    Ok(TokioIo::new(stream))
+}
+
 /// Returns a channel with a single connection, so that all its calls reach the same process.
 pub(crate) async fn connect_endpoint(
     endpoint: &Endpoint,
 ) -> Result<Channel, tonic::transport::Error> {
-    let resolver = tower::service_fn(|name: Name| resolve_host(name.as_str().to_owned()));
-    let mut connector = HttpConnector::new_with_resolver(resolver);
-    connector.enforce_http(false);
-    connector.set_nodelay(true);
-    let mut unused_connector = Some(connector);
+    let mut has_connected = false;
     let connect_once = tower::service_fn(move |uri| {
-        let connector = unused_connector.take().ok_or("the connection was closed");
+        let is_repeat = std::mem::replace(&mut has_connected, true);
         async move {
-            let stream: TokioIo<TcpStream> = connector?.oneshot(uri).await?;
-            tidegate_core::congestion::select_cubic(stream.inner());
-            Ok::<_, BoxError>(stream)
+            if is_repeat {
+                return Err("the connection was closed".into());
+            }
+            connect_socket(uri).await
         }
     });
     endpoint.connect_with_connector(connect_once).await
@@ -230,6 +264,7 @@ pub(crate) fn build_endpoint(url: &str, options: &ConnectionOptions) -> Result<E
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
         .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES);
+    options.check_scheme(url)?;
     if endpoint.uri().scheme_str() == Some("http") {
         return Ok(endpoint);
     }

@@ -51,7 +51,7 @@ pub use binding::ClusterBinding;
 pub use client::{Client, ClientOptions, ClientStatistics, Route};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{
-    ConnectionOptions, CredentialArgs, connect_channel, open_channel, prefetch_address,
+    ConnectionOptions, CredentialArgs, connect_channel, is_tls_url, open_channel, prefetch_address,
 };
 pub use repeats::is_refused_repeat;
 pub use session::{Session, TokenCell};

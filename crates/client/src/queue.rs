@@ -24,6 +24,8 @@ pub(crate) struct QueuedRequest {
     pub body: request::Body,
     pub byte_count: usize,
     pub responder: Responder,
+    /// The only node to which the request may be sent.
+    pub node_id: Option<String>,
 }
 
 impl QueuedRequest {
@@ -148,6 +150,7 @@ mod tests {
     fn push_body(queue: &mut Queue, body: request::Body) -> Receiver {
         let (responder, receiver) = oneshot::channel();
         queue.push_request(QueuedRequest {
+            node_id: None,
             id: 1,
             body,
             byte_count: 300,

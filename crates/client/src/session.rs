@@ -120,7 +120,13 @@ impl Session {
         let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = self.client.write(request, &self.route).await;
         let response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
-        self.token.merge_response(&response.token, sent.as_ref())?;
+        let merged = self.token.merge_response(&response.token, sent.as_ref());
+        merged.map_err(|error| {
+            Error::outcome_unknown(format!(
+                "the write applied, but the session cannot merge its token: {}",
+                error.message
+            ))
+        })?;
         Ok(response)
     }
 

@@ -10,12 +10,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 /// A caller waits this long for a new answer before it uses the previous one.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 /// An older answer is not used, because its address may belong to another machine by then.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(30);
+/// The time after which a pending connection is joined by one to the next address, as in RFC 8305.
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 static NAMES: Mutex<BTreeMap<String, Name>> = Mutex::new(BTreeMap::new());
 
@@ -78,6 +82,23 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
         .await
 }
 
+/// Connects to one of `addresses`, preferring the earlier ones. A silent one does not block the rest.
+pub async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut addresses, mut attempts) = (addresses.into_iter(), JoinSet::new());
+    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    loop {
+        attempts.extend(addresses.next().map(TcpStream::connect));
+        tokio::select! {
+            result = attempts.join_next() => match result.transpose()? {
+                Some(Ok(stream)) => return Ok(stream),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(CONNECTION_ATTEMPT_DELAY), if addresses.len() > 0 => {}
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
@@ -88,6 +109,24 @@ mod tests {
 
     fn create_addresses(port: u16) -> Vec<SocketAddr> {
         vec![([127, 0, 0, 1], port).into()]
+    }
+
+    #[tokio::test]
+    async fn a_silent_or_refusing_address_does_not_block_the_next() {
+        let [silent, refusing, open] = [(); 3].map(|()| {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(create_addresses(0)[0]).unwrap();
+            socket
+        });
+        let addresses = [&silent, &refusing, &open].map(|socket| socket.local_addr().unwrap());
+        let _listeners = [silent.listen(0).unwrap(), open.listen(1).unwrap()];
+        // Linux drops the packets of further connections while the backlog is full.
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let connect = connect_to_any(addresses.to_vec());
+        let stream = tokio::time::timeout(Duration::from_secs(30), connect).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), addresses[2]);
+        let error = connect_to_any(vec![addresses[1]]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 
     #[tokio::test]

@@ -41,7 +41,7 @@ pub struct ServeArgs {
     shared: SharedSettings,
 }
 
-/// Runs a node until SIGINT or SIGTERM. A second signal skips the graceful shutdown.
+/// Runs a node until SIGINT or SIGTERM. A second SIGINT skips the graceful shutdown.
 pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
     let seed_follower = SeedFollower::new(&args);
     let settings = Settings::load(args.member, args.shared)?;
@@ -100,12 +100,13 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
             cluster_secret: None,
             forwarding: ConnectionOptions {
                 api_key: None,
+                requires_tls: Some(settings.requires_tls()),
                 ..settings.get_admin_credentials().load_options()?
             },
             seed_urls: settings.member.seeds.unwrap_or_default(),
         },
         credentials: settings.credentials,
-        is_plaintext_allowed: settings.shared.allow_plaintext,
+        is_plaintext_allowed: settings.shared.is_plaintext_allowed(),
         is_fault_injection_enabled: settings.shared.enable_fault_injection,
     };
 
@@ -138,7 +139,7 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         tracing::info!("shutting down");
         tokio::select! {
             () = server.shutdown() => {}
-            () = signals.receive() => bail!("a signal interrupted the shutdown"),
+            () = signals.receive_repeated_interrupt() => bail!("a signal interrupted the shutdown"),
         }
         if !is_rebuilding {
             return Ok(());
@@ -158,7 +159,7 @@ fn bind_listener(settings: &Settings) -> anyhow::Result<TcpListener> {
         .with_context(|| format!("--listen {listen:?} is not HOST:PORT"))?
         .collect();
     // `Server::start` repeats this check, but a refused address should not be bound at all.
-    let is_encrypted = settings.shared.tls_cert.is_some() || settings.shared.allow_plaintext;
+    let is_encrypted = settings.shared.tls_cert.is_some() || settings.shared.is_plaintext_allowed();
     for address in &addresses {
         settings
             .credentials

@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow, bail};
 use clap::builder::BoolishValueParser;
 use clap::{Args, ValueEnum};
 use serde::Deserialize;
-use tidegate_client::CredentialArgs;
+use tidegate_client::{CredentialArgs, is_tls_url};
 use tidegate_server::{ApiKeys, Credentials, Secret, TlsFiles};
 
 /// The format of log lines.
@@ -87,8 +87,16 @@ pub struct SharedSettings {
     #[arg(long, env = "TIDEGATE_TLS_CA", value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
     /// Listen beyond loopback without TLS. Only for a network that encrypts all traffic itself
-    #[arg(long, env = "TIDEGATE_ALLOW_PLAINTEXT", value_parser = BoolishValueParser::new())]
-    pub allow_plaintext: bool,
+    #[arg(
+        long,
+        env = "TIDEGATE_ALLOW_PLAINTEXT",
+        value_parser = BoolishValueParser::new(),
+        value_name = "BOOL",
+        num_args = 0..=1,
+        require_equals = true,
+        default_missing_value = "true"
+    )]
+    pub allow_plaintext: Option<bool>,
     /// Format of the log lines on standard error [default: text]
     #[arg(long, env = "TIDEGATE_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -149,7 +157,16 @@ impl Settings {
         if member.index_node.is_some() && member.seeds.as_ref().is_none_or(Vec::is_empty) {
             bail!("--index-node needs --seeds, with the URL of at least one log node");
         }
+        let mut seeds = member.seeds.iter().flatten();
+        if let Some(url) = seeds.find(|url| settings.requires_tls() && !is_tls_url(url)) {
+            bail!("with --tls-cert, --seeds must start with https://, got {url:?}");
+        }
         Ok(settings)
+    }
+
+    /// Returns whether the node must send nothing in plain text.
+    pub fn requires_tls(&self) -> bool {
+        self.shared.tls_cert.is_some() && !self.shared.is_plaintext_allowed()
     }
 
     /// Returns the node's TLS identity, if it has one.
@@ -197,6 +214,10 @@ impl MemberSettings {
 }
 
 impl SharedSettings {
+    pub fn is_plaintext_allowed(&self) -> bool {
+        self.allow_plaintext == Some(true)
+    }
+
     /// Takes each absent setting from `fallback`.
     pub fn merge(self, fallback: Self) -> Self {
         Self {
@@ -209,7 +230,7 @@ impl SharedSettings {
             tls_cert: self.tls_cert.or(fallback.tls_cert),
             tls_key: self.tls_key.or(fallback.tls_key),
             tls_ca: self.tls_ca.or(fallback.tls_ca),
-            allow_plaintext: self.allow_plaintext || fallback.allow_plaintext,
+            allow_plaintext: self.allow_plaintext.or(fallback.allow_plaintext),
             log_format: self.log_format.or(fallback.log_format),
             require_api_key: self.require_api_key || fallback.require_api_key,
             enable_fault_injection: self.enable_fault_injection || fallback.enable_fault_injection,
@@ -254,11 +275,17 @@ impl SharedSettings {
         }
         for (flag, is_set) in [
             ("--allow-plaintext", self.allow_plaintext),
-            ("--require-api-key", self.require_api_key),
-            ("--enable-fault-injection", self.enable_fault_injection),
+            ("--require-api-key", self.require_api_key.then_some(true)),
         ] {
-            arguments.extend(is_set.then(|| flag.into()));
+            arguments.extend(is_set.map(|is_set| match is_set {
+                true => flag.into(),
+                false => format!("{flag}=false").into(),
+            }));
         }
+        arguments.extend(
+            self.enable_fault_injection
+                .then(|| "--enable-fault-injection".into()),
+        );
         Ok(arguments)
     }
 }
@@ -380,6 +407,10 @@ mod tests {
             ("enable_fault_injection = true", "unknown setting"),
             ("require_api_key = true", "no API key"),
             ("index_node = 3", "--index-node needs --seeds"),
+            (
+                "tls_cert = \"c\"\nseeds = [\"https://a:1\", \"http://b:1\"]",
+                "\"http://b:1\"",
+            ),
         ] {
             let message = load_file(text, Default::default()).err().unwrap();
             assert!(message.contains(expected), "{message}");

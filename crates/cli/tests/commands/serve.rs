@@ -104,3 +104,33 @@ fn bad_settings_are_named() {
         expect_failure(create_command(arguments).current_dir(&directory), expected);
     }
 }
+
+#[test]
+fn variable_turns_off_the_plain_text_that_the_file_allows() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("config"), "allow_plaintext = true").unwrap();
+    // A key without a certificate ends a start that has passed the check.
+    let mut serve =
+        create_command("serve --listen 0.0.0.0:0 --data-dir data --config config --tls-key key");
+    serve
+        .current_dir(&directory)
+        .env("TIDEGATE_ADMIN_KEY", "0123456789abcdef");
+    expect_failure(&mut serve, "must be set together");
+    expect_failure(
+        serve.env("TIDEGATE_ALLOW_PLAINTEXT", "false"),
+        "without TLS",
+    );
+}
+
+/// A terminal signals the nodes of `cluster up` too, which then sends its own signal.
+#[test]
+fn signals_of_a_terminal_and_of_a_supervisor_give_one_graceful_shutdown() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), find_free_ports(1));
+    let mut serve = create_command(&format!("serve --listen 127.0.0.1:{port} --data-dir data"));
+    let mut process = Process::spawn(serve.current_dir(&directory));
+    wait_until_ready(&format!("http://127.0.0.1:{port}"));
+    for signal in [Signal::STOP, Signal::INT, Signal::TERM] {
+        process.send_signal(signal);
+    }
+    assert!(process.stop(Signal::CONT).success());
+}

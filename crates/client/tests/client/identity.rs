@@ -107,3 +107,46 @@ async fn revoked_key_is_reported_while_half_of_the_seeds_are_down() {
     let error = client.read(create_search(), &Route::Any).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unauthenticated);
 }
+
+#[tokio::test]
+async fn pinned_read_skips_a_url_that_leads_to_another_node_after_a_reconnect() {
+    let cluster = MockCluster::start(3).await;
+    let client = cluster.connect().await;
+    {
+        let mut node = cluster.nodes[1].lock();
+        node.next_behaviors.push(Behavior::Disconnect);
+        node.state.node_id = "r0".to_owned();
+    }
+    let result = client
+        .read(create_search(), &Route::Only("r1".into()))
+        .await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn client_of_https_urls_uses_no_advertised_http_url() {
+    let cluster = MockCluster::start(1).await;
+    let proxy_url = cluster.urls[0].replace("http:", "https:");
+    let client = Client::new([proxy_url], ClientOptions::default()).unwrap();
+    client.set_members(&[MemberStatus {
+        node_id: "r0".into(),
+        url: cluster.urls[0].clone(),
+        ..MemberStatus::default()
+    }]);
+    assert_eq!(client.list_members().len(), 0);
+}
+
+#[tokio::test]
+async fn committed_write_whose_token_cannot_be_merged_is_not_reported_as_refused() {
+    let cluster = MockCluster::start(1).await;
+    let session = cluster.connect().await.create_session();
+    let mut write = std::pin::pin!(session.write(create_write(crate::LONG_TIMEOUT_MS)));
+    assert!(futures::poll!(&mut write).is_pending());
+    let identity = tidegate_core::ClusterIdentity {
+        cluster_id: 8,
+        ..Default::default()
+    };
+    let foreign_token = tidegate_core::SessionToken::new(identity, tidegate_core::Timestamp(1));
+    session.merge_token(&foreign_token.encode()).unwrap();
+    assert_eq!(write.await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+}
