@@ -11,7 +11,8 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: TidegateNoLeader
-        expr: max(tidegate_leader) == 0
+        # While no node answers, the series is absent.
+        expr: (max(tidegate_leader) or vector(0)) == 0
         for: 15s
         labels: { severity: critical }
         annotations:
