@@ -16,6 +16,8 @@ use tokio::sync::Notify;
 use uuid::Uuid;
 
 use crate::connect_to_cluster;
+use crate::pending_writes::PendingWrites;
+use crate::progress::print_message;
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
@@ -64,9 +66,30 @@ impl Cluster {
     /// Makes SIGINT and SIGTERM fail [`run_until_interrupt`](Self::run_until_interrupt), so that
     /// the command cleans up. A repeated signal ends the process.
     pub fn catch_interrupts(&self) -> Result<()> {
+        self.notify_of_interrupts(&self.interrupt)
+    }
+
+    /// Makes SIGINT and SIGTERM end the process once `writes` have ended, even while it waits for
+    /// input. A repeated signal ends it at once.
+    pub fn exit_after_interrupt(&self, writes: PendingWrites) -> Result<()> {
+        let interrupt = Arc::new(Notify::new());
+        self.notify_of_interrupts(&interrupt)?;
+        self.runtime.spawn(async move {
+            interrupt.notified().await;
+            print_message(format_args!(
+                "waiting for the pending batches; repeat the signal to abandon them"
+            ));
+            let warning = writes.close().await;
+            print_message(format_args!("interrupted by a signal{warning}"));
+            std::process::exit(INTERRUPT_EXIT_CODE);
+        });
+        Ok(())
+    }
+
+    fn notify_of_interrupts(&self, interrupt: &Arc<Notify>) -> Result<()> {
         let _context = self.runtime.enter();
         for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-            let (mut signals, interrupt) = (signal(kind)?, Arc::clone(&self.interrupt));
+            let (mut signals, interrupt) = (signal(kind)?, Arc::clone(interrupt));
             self.runtime.spawn(async move {
                 signals.recv().await;
                 interrupt.notify_one();

@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use tidegate_client::Client;
-use tidegate_core::ErrorCode;
 use tidegate_core::validation::quote;
+use tidegate_core::{ErrorCode, VectorType};
 use tidegate_proto::{Condition, GetRequest, ScanRequest, Upsert, WriteRequest};
 
 use crate::cluster::{Cluster, create_strong_read_options, read_with_retries, write_with_retries};
@@ -51,6 +51,7 @@ impl IdConflict {
 pub(crate) async fn find_stored_ids(
     client: &Client,
     collection: &str,
+    vector_type: VectorType,
     rows: Vec<&Upsert>,
 ) -> Result<HashSet<String>> {
     let mut stored_ids = HashSet::new();
@@ -62,12 +63,14 @@ pub(crate) async fn find_stored_ids(
             ..Default::default()
         };
         let response = read_with_retries(client, request).await?;
-        let rows: HashMap<_, _> = rows
-            .iter()
-            .map(|row| (&row.id, (&row.vector, &row.attributes)))
-            .collect();
+        let rows: HashMap<_, _> = rows.iter().map(|row| (&row.id, row)).collect();
         for row in response.rows {
-            if rows.get(&row.id) != Some(&(&row.vector, &row.attributes)) {
+            let is_equal = rows.get(&row.id).is_some_and(|input| {
+                let rounded = vector_type.round_vector(&input.vector);
+                *rounded.as_ref().unwrap_or(&input.vector) == row.vector
+                    && input.attributes == row.attributes
+            });
+            if !is_equal {
                 return Err(IdConflict {
                     collection: collection.to_owned(),
                     id: row.id,
@@ -81,7 +84,11 @@ pub(crate) async fn find_stored_ids(
 }
 
 /// Writes the upserts of `request` without replacing a row. See [`find_stored_ids`].
-pub(crate) async fn insert_rows(client: Client, mut request: WriteRequest) -> Result<()> {
+pub(crate) async fn insert_rows(
+    client: Client,
+    vector_type: VectorType,
+    mut request: WriteRequest,
+) -> Result<()> {
     while !request.upserts.is_empty() {
         let require_absence = |row: &Upsert| Condition {
             collection: String::new(),
@@ -94,7 +101,7 @@ pub(crate) async fn insert_rows(client: Client, mut request: WriteRequest) -> Re
             result => return Ok(result.map(drop)?),
         };
         let rows = request.upserts.iter().collect();
-        let stored_ids = find_stored_ids(&client, &request.collection, rows).await?;
+        let stored_ids = find_stored_ids(&client, &request.collection, vector_type, rows).await?;
         if stored_ids.is_empty() {
             return Err(error.into());
         }

@@ -87,6 +87,7 @@ impl Importer<'_> {
                 stored_ids = cluster.run_until_interrupt(find_stored_ids(
                     &cluster.client,
                     name,
+                    self.validator.vector_type,
                     valid_rows,
                 ))??;
             }
@@ -112,7 +113,7 @@ impl Importer<'_> {
 
     fn set_insert_only(&mut self, is_insert_only: bool) -> Result<()> {
         self.cluster.as_mut().map_or(Ok(()), |(_, uploader)| {
-            uploader.set_insert_only(is_insert_only)
+            uploader.set_insert_only(is_insert_only, self.validator.vector_type)
         })
     }
 
@@ -233,6 +234,9 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         row_count: 0,
         skipped_count: 0,
     };
+    if let Some((cluster, uploader)) = &importer.cluster {
+        cluster.exit_after_interrupt(uploader.pending_writes.clone())?;
+    }
     let mut result = Ok(None);
     for file in &files {
         let source = open_file(file, importer.row_count + importer.skipped_count);
@@ -246,7 +250,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         }
     }
     let Importer {
-        cluster,
+        mut cluster,
         row_count,
         skipped_count,
         ..
@@ -255,7 +259,8 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     let invalid_row = result
         .and_then(|invalid_row| {
             cluster
-                .map_or(Ok(()), |(_, mut uploader)| uploader.flush())
+                .as_mut()
+                .map_or(Ok(()), |(_, uploader)| uploader.flush())
                 .map(|()| invalid_row)
         })
         .map_err(|error| {
@@ -266,7 +271,12 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
             } else {
                 ""
             };
-            error.context(format!("stopped after reading {row_count} rows{hint}"))
+            let warning = cluster.as_ref().map_or("", |(cluster, uploader)| {
+                cluster.runtime.block_on(uploader.pending_writes.close())
+            });
+            error.context(format!(
+                "stopped after reading {row_count} rows{hint}{warning}"
+            ))
         })?;
     if let Some(description) = invalid_row {
         bail!(

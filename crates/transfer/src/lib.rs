@@ -15,6 +15,7 @@ mod generated_ids;
 mod import;
 mod keepalive;
 mod output;
+mod pending_writes;
 mod progress;
 mod restore;
 mod s3;

@@ -11,7 +11,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tempfile::{NamedTempFile, TempPath};
 use tidegate_store::file::sync_directory;
 
@@ -30,6 +30,14 @@ const UNLOCKED_DIRECTORY_TIMEOUT: Duration = Duration::from_hours(24);
 
 /// Refuses a `path` that exists, unless it is a regular file and `is_overwriting` is set.
 pub(crate) fn check_destination(path: &Path, is_overwriting: bool) -> Result<()> {
+    if let Ok(target) = path.read_link() {
+        // A rename would replace the link, and leave its target as it is.
+        bail!(
+            "{} is a symbolic link to {}; name that file instead",
+            path.display(),
+            target.display()
+        );
+    }
     if let Ok(metadata) = path.metadata() {
         ensure!(
             metadata.is_file(),
@@ -337,6 +345,21 @@ mod tests {
         assert!(message.contains("--overwrite"), "{message}");
         assert_eq!(fs::read(&path).unwrap(), b"first");
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn symbolic_link_is_refused_and_stays() {
+        let directory = TempDir::new().unwrap();
+        let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        for has_target in [false, true] {
+            if has_target {
+                fs::write(&target, "old").unwrap();
+            }
+            let message = check_destination(&link, true).unwrap_err().to_string();
+            assert!(message.contains("symbolic link"), "{message}");
+            assert!(StagedFile::new(&link, true).is_err() && link.is_symlink());
+        }
     }
 
     #[test]

@@ -5,13 +5,14 @@ use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tidegate_core::RowKey;
 use tidegate_core::limits::MAX_IDS_PER_REQUEST;
+use tidegate_core::{RowKey, VectorType};
 use tidegate_proto::{Upsert, WriteRequest};
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, write_with_retries};
 use crate::generated_ids::insert_rows;
+use crate::pending_writes::PendingWrites;
 use crate::upload_window::UploadWindow;
 
 const MAX_PENDING_BATCHES: usize = 32;
@@ -39,7 +40,9 @@ pub(crate) struct Uploader<'a> {
     positions: HashMap<RowKey, (u64, usize)>,
     pending_batches: VecDeque<PendingBatch>,
     window: UploadWindow,
-    is_insert_only: bool,
+    /// The collection's type, while rows must not replace stored ones.
+    insert_only_type: Option<VectorType>,
+    pub pending_writes: PendingWrites,
 }
 
 impl<'a> Uploader<'a> {
@@ -54,16 +57,17 @@ impl<'a> Uploader<'a> {
             positions: HashMap::new(),
             pending_batches: VecDeque::new(),
             window: UploadWindow::new(),
-            is_insert_only: false,
+            insert_only_type: None,
+            pending_writes: PendingWrites::default(),
         }
     }
 
     /// Sets whether the following rows must not replace stored ones, the earlier rows included.
-    pub fn set_insert_only(&mut self, is_insert_only: bool) -> Result<()> {
-        if is_insert_only || self.is_insert_only {
+    pub fn set_insert_only(&mut self, is_insert_only: bool, vector_type: VectorType) -> Result<()> {
+        if is_insert_only || self.insert_only_type.is_some() {
             self.flush()?;
         }
-        self.is_insert_only = is_insert_only;
+        self.insert_only_type = is_insert_only.then_some(vector_type);
         Ok(())
     }
 
@@ -132,16 +136,17 @@ impl<'a> Uploader<'a> {
             upserts,
             ..WriteRequest::default()
         };
-        let (client, is_insert_only) = (self.cluster.client.clone(), self.is_insert_only);
-        let response = self.cluster.runtime.spawn(async move {
-            let start = Instant::now();
-            if is_insert_only {
-                insert_rows(client, request).await?;
-            } else {
-                write_with_retries(client, request).await?;
-            }
-            Ok(start.elapsed())
-        });
+        let (client, insert_only_type) = (self.cluster.client.clone(), self.insert_only_type);
+        let response = self
+            .pending_writes
+            .spawn_write(&self.cluster.runtime, async move {
+                let start = Instant::now();
+                match insert_only_type {
+                    Some(vector_type) => insert_rows(client, vector_type, request).await?,
+                    None => drop(write_with_retries(client, request).await?),
+                }
+                Ok(start.elapsed())
+            })?;
         self.pending_batches.push_back(PendingBatch {
             number: self.batch_number,
             keys,

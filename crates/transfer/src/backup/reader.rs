@@ -72,6 +72,7 @@ impl BackupInput {
             name: self.name,
             validator: DumpValidator::new(&header),
             header,
+            final_header: None,
             reader: Some(reader),
             start,
             download: self.download,
@@ -108,6 +109,8 @@ pub(crate) struct BackupReader {
     pub name: PathBuf,
     /// That of the current segment.
     pub header: DumpHeader,
+    /// That of the last segment, if the backup was verified in advance.
+    pub final_header: Option<DumpHeader>,
     /// Absent after an error.
     reader: Option<FileReader>,
     validator: DumpValidator,
@@ -153,6 +156,9 @@ impl BackupReader {
             file,
             download: None,
         };
-        input.read_header()
+        Ok(Self {
+            final_header: Some(self.header),
+            ..input.read_header()?
+        })
     }
 }

@@ -1,8 +1,10 @@
 //! Chooses the type of a CSV column from all its cells.
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::{Result, bail};
+use regex::Regex;
 use tidegate_core::validation::quote;
 
 use super::text_values::TextType;
@@ -35,6 +37,39 @@ fn is_whole_number(cell: &str) -> bool {
     }
 }
 
+/// A spelling of values other than text, which text can also have.
+#[derive(Clone, Copy, PartialEq)]
+enum Notation {
+    LocalizedNumber,
+    PostgresBoolean,
+    PostgresArray,
+}
+
+impl Notation {
+    fn from_cell(cell: &str) -> Option<Self> {
+        static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+            let pattern = r"^-?([0-9]+([.'\s][0-9]{3})*,[0-9]+|[0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?)$";
+            Regex::new(pattern).expect("the pattern is valid")
+        });
+        match cell.trim_ascii() {
+            "t" | "f" => Some(Self::PostgresBoolean),
+            // Python writes a dictionary with single quotes.
+            cell if cell.starts_with('{') && cell.ends_with('}') && !cell.starts_with("{'") => {
+                Some(Self::PostgresArray)
+            }
+            cell => NUMBER.is_match(cell).then_some(Self::LocalizedNumber),
+        }
+    }
+
+    fn describe_remedy(self) -> &'static str {
+        match self {
+            Self::LocalizedNumber => "numbers with a comma; write numbers like 1234.5",
+            Self::PostgresBoolean => "PostgreSQL's booleans; export it as to_json(column)",
+            Self::PostgresArray => "PostgreSQL's arrays; export it as to_json(column)",
+        }
+    }
+}
+
 /// Describes the cells of one column.
 #[derive(Default)]
 pub(super) struct ColumnProfile {
@@ -49,6 +84,8 @@ pub(super) struct ColumnProfile {
     has_missing_marker: bool,
     /// The location of the first `\N`.
     first_database_null: Option<String>,
+    /// The notation that all cells have.
+    notation: Option<Notation>,
 }
 
 impl ColumnProfile {
@@ -62,6 +99,10 @@ impl ColumnProfile {
             return;
         }
         self.column_type = Some(TextType::widen_column(self.column_type, cell));
+        if self.cell_count == 0 || self.notation.is_some() {
+            self.notation = Notation::from_cell(cell)
+                .filter(|&next| self.notation.is_none_or(|previous| previous == next));
+        }
         self.cell_count += 1;
         self.whole_number_count += u64::from(is_whole_number(cell));
         if matches!(
@@ -90,6 +131,10 @@ impl ColumnProfile {
             );
         }
         match self.column_type {
+            Some(TextType::String) if let Some(notation) = self.notation => {
+                let (name, remedy) = (quote(name), notation.describe_remedy());
+                bail!("column {name} seems to have {remedy}, or pass --text-field {name}")
+            }
             None | Some(TextType::String) => self.choose_text_type(name),
             Some(column_type) => Ok(column_type),
         }

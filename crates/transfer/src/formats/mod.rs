@@ -215,7 +215,7 @@ pub(crate) fn open_source(
     );
     Ok(match format {
         Format::Jsonl => Box::new(json_lines::JsonLinesSource::open(path, args)?),
-        Format::Parquet => Box::new(parquet::ParquetSource::open(path, &file.partitions, args)?),
+        Format::Parquet => Box::new(parquet::ParquetSource::open(file, args)?),
         Format::Csv => Box::new(csv::CsvSource::open(path, &file.csv_table, args)?),
         Format::Npz => Box::new(npz::NpzSource::open(path, args, first_row_number)?),
         Format::Npy => Box::new(npy::NpySource::open(path, args, first_row_number)?),

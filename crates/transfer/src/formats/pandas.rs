@@ -56,6 +56,11 @@ impl PandasMetadata {
         RangeIndex::deserialize(&self.0["index_columns"][0]).ok()
     }
 
+    pub fn iter_column_names(&self) -> impl Iterator<Item = &str> {
+        let columns = self.0["columns"].as_array().into_iter().flatten();
+        columns.filter_map(|column| column["field_name"].as_str())
+    }
+
     /// Returns a type such as `int64`. That of the values of a categorical column is not recorded.
     pub fn find_column_type(&self, name: &str) -> Option<&str> {
         let mut columns = self.0["columns"].as_array()?.iter();

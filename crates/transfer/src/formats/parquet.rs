@@ -30,7 +30,7 @@ use super::pandas::{PandasMetadata, RangeIndex};
 use super::parquet_json::{JsonEncoderFactory, check_json_columns};
 use super::parquet_schema::create_reader_builder;
 use super::parquet_times::{TimeEncoderFactory, check_times};
-use super::partitions::{InputFile, Partition};
+use super::partitions::InputFile;
 use super::uuid_text::UuidEncoderFactory;
 use super::{InputArgs, InputRow, Output, Position, RowSink, RowSource};
 
@@ -63,6 +63,16 @@ fn is_export(builder: &ParquetRecordBatchReaderBuilder<File>) -> bool {
             fields.get(1).map(|field| field.data_type()),
             Some(&DataType::FixedSizeList(_, dimension)) if fields == create_export_schema(dimension).fields()
         )
+}
+
+/// An unreadable file is reported when it is opened.
+pub(super) fn is_written_by_duckdb(path: &Path) -> bool {
+    let file = File::open(path).ok();
+    let builder = file.and_then(|file| create_reader_builder(file).ok());
+    builder.is_some_and(|builder| {
+        let writer = builder.metadata().file_metadata().created_by();
+        writer.is_some_and(|writer| writer.starts_with("DuckDB"))
+    })
 }
 
 pub(super) struct ParquetSource {
@@ -126,8 +136,8 @@ pub(super) fn check_range_indexes<'a>(files: impl Iterator<Item = &'a InputFile>
 }
 
 impl ParquetSource {
-    pub fn open(path: &Path, partitions: &[Partition], args: &InputArgs) -> Result<Self> {
-        let builder = create_reader_builder(File::open(path)?)?;
+    pub fn open(file: &InputFile, args: &InputArgs) -> Result<Self> {
+        let builder = create_reader_builder(File::open(&file.path)?)?;
         let schema = builder.schema();
         let row_count = builder.metadata().file_metadata().num_rows().max(0) as u64;
         let pandas = PandasMetadata::from_schema(schema);
@@ -142,7 +152,21 @@ impl ParquetSource {
                 quote(&index.name)
             );
         }
-        let partition_fields: Vec<_> = partitions
+        let is_lost = |name: &&str| {
+            is_absent(name)
+                && !name.starts_with(PANDAS_INDEX_PREFIX)
+                && !file.partitions.iter().any(|other| other.name == *name)
+        };
+        if file.has_unnamed_directory
+            && let Some(name) = pandas.iter_column_names().find(is_lost)
+        {
+            bail!(
+                "it lacks the column {} of its data frame, whose value may be the name of a directory; write it with partitioning_flavor=\"hive\", or name the files to import them without that column",
+                quote(name)
+            );
+        }
+        let partition_fields: Vec<_> = file
+            .partitions
             .iter()
             .filter(|partition| partition.is_inside_input || !is_export(&builder))
             .filter(|partition| is_absent(&partition.name))

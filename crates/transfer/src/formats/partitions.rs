@@ -15,16 +15,20 @@ use super::Format;
 use super::csv::CsvTable;
 use super::directories::{check_table_formats, list_directory};
 use super::pandas::PandasMetadata;
-use super::parquet::check_range_indexes;
+use super::parquet::{check_range_indexes, is_written_by_duckdb};
 use super::text_values::TextType;
 
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+/// Other writers use this name for the string.
+const DUCKDB_NULL_VALUE: &str = "NULL";
 
 /// A file to import.
 pub(crate) struct InputFile {
     pub path: PathBuf,
     pub(super) format: Format,
     pub(super) partitions: Vec<Partition>,
+    /// Whether a directory between the file and the one that the command names is no partition.
+    pub(super) has_unnamed_directory: bool,
     pub(super) csv_table: Rc<CsvTable>,
 }
 
@@ -86,7 +90,10 @@ pub(crate) fn list_input_files(
                     .with_context(|| format!("cannot read {}", path.display()))?,
                 _ => Vec::new(),
             };
+            let mut directories = path.strip_prefix(input_path)?.iter().rev().skip(1);
             files.push(InputFile {
+                has_unnamed_directory: directories
+                    .any(|name| !name.as_encoded_bytes().contains(&b'=')),
                 path,
                 format,
                 partitions,
@@ -147,6 +154,7 @@ fn parse_partitions(path: &Path, input_path: &Path) -> Result<Vec<Partition>> {
     pairs
         .zip(1..)
         .filter(|&((_, text), _)| text != NULL_VALUE)
+        .filter(|&((_, text), _)| text != DUCKDB_NULL_VALUE || !is_written_by_duckdb(&path))
         .map(decode_pair)
         .collect()
 }

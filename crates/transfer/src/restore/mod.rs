@@ -77,14 +77,16 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         .transpose()?;
     let mut backups = open_backups(inputs, args.dry_run).context(UNCHANGED_MESSAGE)?;
     let last = backups.last().expect("there is a full backup");
-    let (header, selected) = (
-        last.header.clone(),
-        select_collections(&last.header, &args)?,
-    );
+    if let Some(final_header) = &last.final_header {
+        check_selection(final_header.collections.iter(), &args)?;
+    }
+    let selected = select_collections(last.final_header.as_ref().unwrap_or(&last.header), &args);
+    let header = last.header.clone();
     let Some(cluster) = cluster else {
         let result = backups.iter_mut().try_for_each(BackupReader::verify_rows);
         result.context(UNCHANGED_MESSAGE)?;
         let last = &backups[backups.len() - 1];
+        check_selection(last.header.collections.iter(), &args)?;
         return print_collections(&last.name, &last.header).context("cannot write standard output");
     };
 
@@ -101,6 +103,8 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
     restore
         .define_collections(&header)
         .and_then(|()| restore.fill_collections(backups))
+        .and_then(|()| check_selection(restore.staged.values().map(|staged| &staged.source), &args))
+        .and_then(|()| restore.skip_foreign_aliases())
         .context(UNCHANGED_MESSAGE)
         .and_then(|()| commit_collections(&cluster, &restore.staged, args.replace))
         .inspect_err(|_| delete_staging_collections(&cluster, &restore.staged))?;
@@ -133,24 +137,28 @@ fn open_backups(inputs: Vec<BackupInput>, is_dry_run: bool) -> Result<Vec<Backup
         .collect()
 }
 
-/// Returns the collections of `header` that `--collection` selects.
-fn select_collections(header: &DumpHeader, args: &RestoreArgs) -> Result<Vec<DumpedCollection>> {
+/// Checks `--collection` against the `collections` of the last segment. Earlier ones may lack a name.
+fn check_selection<'a>(
+    collections: impl Iterator<Item = &'a DumpedCollection> + Clone,
+    args: &RestoreArgs,
+) -> Result<()> {
     for name in &args.collections {
         ensure!(
-            header.collections.iter().any(|other| other.name == *name),
+            collections.clone().any(|other| other.name == *name),
             "the backup has no collection {}; --dry-run lists its collections",
             quote(name)
         );
     }
+    Ok(())
+}
+
+/// Returns the collections of `header` that `--collection` selects.
+fn select_collections(header: &DumpHeader, args: &RestoreArgs) -> Vec<DumpedCollection> {
     let is_selected = |source: &&DumpedCollection| {
         args.collections.is_empty() || args.collections.contains(&source.name)
     };
-    Ok(header
-        .collections
-        .iter()
-        .filter(is_selected)
-        .cloned()
-        .collect())
+    let selected = header.collections.iter().filter(is_selected);
+    selected.cloned().collect()
 }
 
 fn print_collections(name: &Path, header: &DumpHeader) -> io::Result<()> {
@@ -212,7 +220,7 @@ impl Restore<'_> {
 
     /// Gives the staging collections the definitions in `header`.
     fn define_collections(&mut self, header: &DumpHeader) -> Result<()> {
-        let selected = select_collections(header, self.args)?.into_iter();
+        let selected = select_collections(header, self.args).into_iter();
         let selected = BTreeMap::from_iter(selected.map(|source| (source.id, source)));
         let dropped = self
             .staged
@@ -236,6 +244,27 @@ impl Restore<'_> {
             )?;
         }
         self.watermark = header.watermark;
+        Ok(())
+    }
+
+    /// With `--collection`, an alias that has moved to a collection outside the restore stays there.
+    fn skip_foreign_aliases(&mut self) -> Result<()> {
+        let names = &self.args.collections;
+        if names.is_empty() {
+            return Ok(());
+        }
+        let mut others = self.cluster.list_collections()?;
+        others.retain(|other| !names.contains(&other.name));
+        for staged in self.staged.values_mut() {
+            staged.source.aliases.retain(|alias| {
+                let owner = others.iter().find(|other| other.aliases.contains(alias));
+                if let Some(owner) = owner {
+                    let (alias, name) = (quote(alias), quote(&owner.name));
+                    print_message(format_args!("alias {alias} stays with collection {name}"));
+                }
+                owner.is_none()
+            });
+        }
         Ok(())
     }
 

@@ -127,6 +127,22 @@ async fn increments_restore_every_kind_of_change() {
     assert!(read_state(&target).await == read_state(&source).await);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn restore_of_one_collection_leaves_the_alias_of_another() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    let session = connect(&server.url, Default::default()).await;
+    write_rows(&session, "old", 0..1, 1.0, 10).await;
+    session.set_alias("current", "old").await.unwrap();
+    server.run("backup full");
+    write_rows(&session, "new", 0..2, 1.0, 10).await;
+    session.set_alias("current", "new").await.unwrap();
+    server.run("restore full --collection old --replace");
+    assert_eq!(server.export_lines("current").len(), 2);
+    server.run("restore full --replace");
+    assert_eq!(server.export_lines("current").len(), 1);
+}
+
 /// Changes rows that an interrupted backup has saved, and others that it has not.
 async fn change_large_rows(session: &Session) {
     for start in [0, LARGE_ROW_COUNT - 10] {
@@ -170,6 +186,11 @@ async fn a_piped_backup_continues_after_its_node_was_killed() {
     assert!(bytes.len() < LARGE_ROW_COUNT as usize * LARGE_TEXT_BYTES * 9 / 8);
 
     fs::write(directory.path().join("resumed"), bytes).unwrap();
+    let target = Server::start(directory.path());
+    // Only the first segment has "dropped", and only the second has "added".
+    target.expect_failure("restore resumed --collection dropped", "has no collection");
+    target.run("restore resumed --collection added");
+    assert_eq!(target.export_lines("added").len(), 10);
     let target = Server::start(directory.path());
     target.run("restore resumed");
     assert!(read_state(&target).await == read_state(&source).await);

@@ -162,3 +162,59 @@ async fn import_finds_an_existing_collection_by_its_alias() {
     server.run("import rows.jsonl --collection current");
     assert_eq!(server.export_lines("notes").len(), 1);
 }
+
+#[test]
+fn failed_import_ends_only_after_its_pending_batches() {
+    let directory = tempfile::tempdir().unwrap();
+    let (server, hook) = start_proxied_server(directory.path());
+    // The rows fill one batch and a part of the next.
+    let lines = Vec::from_iter((0..200).map(|id| format_line(id, 7)));
+    fs::write(directory.path().join("first.jsonl"), lines.join("\n")).unwrap();
+    // A gzip header and one stored block of empty lines, without the final block.
+    let header = b"\x1f\x8b\x08\0\0\0\0\0\0\x03\0\xff\xff\0\0";
+    let truncated = [&header[..], &[b'\n'; 0xffff]].concat();
+    fs::write(directory.path().join("second.jsonl.gz"), truncated).unwrap();
+    let release = Arc::new(OnceLock::new());
+    let hook_release = Arc::clone(&release);
+    run_before_request(&hook, b"0000000007".to_vec(), move || {
+        std::thread::sleep(Duration::from_secs(1));
+        hook_release.set(()).unwrap();
+    });
+    server.expect_failure(
+        "import first.jsonl second.jsonl.gz --collection notes",
+        "stopped after reading 200 rows",
+    );
+    assert!(release.get().is_some(), "a batch outlasted the command");
+    assert!(!server.export_lines("notes").is_empty());
+}
+
+#[test]
+fn interrupted_import_ends_only_after_its_pending_batches() {
+    let directory = tempfile::tempdir().unwrap();
+    let (server, hook) = start_proxied_server(directory.path());
+    fs::write(directory.path().join("rows.jsonl"), format_line(1, 7)).unwrap();
+    let (arrival, release) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+    let (hook_arrival, hook_release) = (Arc::clone(&arrival), Arc::clone(&release));
+    run_before_request(&hook, b"0000000007".to_vec(), move || {
+        hook_arrival.set(()).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        hook_release.set(()).unwrap();
+    });
+    let mut import =
+        Process::spawn(&mut server.create_command("import rows.jsonl --collection notes"));
+    wait_until(|| arrival.get().is_some());
+    import.stop(rustix::process::Signal::TERM);
+    assert!(release.get().is_some(), "a batch outlasted the command");
+    assert_eq!(server.export_lines("notes").len(), 1);
+}
+
+#[test]
+fn import_of_row_numbers_into_float16_can_be_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    write_npy(&directory.path().join("rows.npy"), 3, 0.1);
+    for _ in 0..2 {
+        server.run("import rows.npy --collection notes --vector-type float16");
+    }
+    assert_eq!(server.export_lines("notes").len(), 3);
+}

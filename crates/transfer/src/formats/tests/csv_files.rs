@@ -329,3 +329,33 @@ fn doubled_quote_in_another_row_does_not_allow_a_merge() {
     let error = read_bytes("rows.tsv", text, &[]).unwrap_err();
     assert!(error.to_string().contains("complete row"), "{error}");
 }
+
+#[test]
+fn column_in_the_notation_of_a_locale_or_of_postgresql_is_refused() {
+    let read_column = |cells: [&str; 2], flags| {
+        let text = format!("id;vector;x\na;[1];{}\nb;[1];{}\n", cells[0], cells[1]);
+        read_bytes("rows.csv", text, flags)
+    };
+    for cells in [
+        ["1234,50", "-0,99"],
+        ["1.234,50", ""],
+        ["1,234.50", "12,000,000"],
+        ["t", "f"],
+        ["{vip,billing}", "{}"],
+        ["{1,2}", "{3}"],
+    ] {
+        let message = format!("{:#}", read_column(cells, &[]).unwrap_err());
+        assert!(message.contains("--text-field \"x\""), "{message}");
+        let rows = describe_rows(read_column(cells, &["--text-field", "x"]));
+        assert_eq!(rows[0], format!(r#"a {{"x":"{}"}}"#, cells[0]));
+    }
+    for cells in [
+        ["1,2,3", "4,5"],
+        ["f", "m"],
+        ["{name}", "hello"],
+        ["{'a': 1}", "{}"],
+    ] {
+        let rows = describe_rows(read_column(cells, &[]));
+        assert_eq!(rows[0], format!(r#"a {{"x":"{}"}}"#, cells[0]));
+    }
+}

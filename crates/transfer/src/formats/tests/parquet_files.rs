@@ -482,3 +482,48 @@ fn unsupported_type_is_refused_with_its_column() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[test]
+fn partition_directory_without_a_column_name_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("acme/part-0.parquet");
+    let encode_columns = |names: &[&str]| {
+        let columns = Vec::from_iter(names.iter().map(|name| json!({"field_name": name})));
+        encode_data_frame(Some([1, 2]), &json!({"columns": columns}))
+    };
+    write_file(&path, encode_columns(&["id", "vector", "tenant"]));
+    let message = format!("{:#}", read_file(directory.path(), &[]).unwrap_err());
+    assert!(message.contains("\"tenant\""), "{message}");
+    // Arrow keeps the metadata of a dropped column, so only a directory is evidence.
+    assert_eq!(describe_rows(read_file(&path, &[])), ["1 {}", "2 {}"]);
+    write_file(&path, encode_columns(&["id", "vector"]));
+    assert_eq!(read_file(directory.path(), &[]).unwrap().len(), 2);
+}
+
+#[test]
+fn partition_value_null_is_absent_only_in_the_files_of_duckdb() {
+    for (writer_name, expected) in [
+        ("DuckDB version v1.4.0", [r#"1 {"priority":2}"#, "1 {}"]),
+        (
+            "parquet-mr",
+            [r#"1 {"priority":"2"}"#, r#"1 {"priority":"NULL"}"#],
+        ),
+    ] {
+        let vectors = ListArray::from_iter_primitive::<Float64Type, _, _>([Some([Some(1.0)])]);
+        let batch = RecordBatch::try_from_iter([
+            ("id", Arc::new(Int64Array::from(vec![1])) as ArrayRef),
+            ("vector", Arc::new(vectors)),
+        ])
+        .unwrap();
+        let properties = WriterProperties::builder().set_created_by(writer_name.to_owned());
+        let properties = Some(properties.build());
+        let mut writer =
+            ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), properties).unwrap();
+        writer.write(&batch).unwrap();
+        let (directory, bytes) = (TempDir::new().unwrap(), writer.into_inner().unwrap());
+        for name in ["priority=2/a.parquet", "priority=NULL/a.parquet"] {
+            write_file(&directory.path().join(name), &bytes);
+        }
+        assert_eq!(describe_rows(read_file(directory.path(), &[])), expected);
+    }
+}
