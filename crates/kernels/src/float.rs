@@ -11,6 +11,9 @@ use crate::{InstructionSet, LANE_COUNT};
 /// Below this squared norm, float32 squares may have underflowed.
 pub const MIN_ACCURATE_SQUARED_NORM: f32 = 1e-30;
 
+/// Beyond this cosine, the rounding errors of a dot product can exceed its difference from 1.
+const MIN_PARALLEL_COSINE: f32 = 0.9999;
+
 /// A type in which vectors are stored.
 pub(crate) trait Component: Copy + Into<f32> {
     fn load_lanes<L: Lanes>(values: [Self; LANE_COUNT]) -> L;
@@ -82,6 +85,29 @@ pub(crate) fn sum_products_and_squares<L: Lanes>(a: &[f32], b: &[impl Component]
         #[inline(always)]
         |a: L, b| [a.mul(b), b.mul(b)],
     )
+}
+
+/// Returns the cosine of the unit vector `query` and `row`, from their `dot` product and the `norm`
+/// of `row`. It is exactly 1 or -1 if they are parallel.
+#[inline(always)]
+pub(crate) fn compute_cosine<L: Lanes>(
+    query: &[f32],
+    row: &[impl Component],
+    dot: f32,
+    norm: f32,
+) -> f32 {
+    let cosine = dot / norm;
+    if !(MIN_PARALLEL_COSINE..f32::INFINITY).contains(&cosine.abs()) {
+        return cosine.clamp(-1.0, 1.0);
+    }
+    let factor = L::splat(cosine.signum() / norm);
+    let [squared_distance] = sum_terms(
+        query,
+        row,
+        #[inline(always)]
+        |a: L, b| [a.sub(b.mul(factor)).mul(a.sub(b.mul(factor)))],
+    );
+    (1.0 - 0.5 * squared_distance).copysign(cosine)
 }
 
 #[cold]
@@ -238,13 +264,12 @@ fn compute_distance<L: Lanes>(query: &ExactQuery, row: &[f32]) -> f32 {
         Metric::Dot => -sum_products::<L>(vector, row),
         Metric::Cosine => {
             let [dot, squared_norm] = sum_products_and_squares::<L>(vector, row);
-            let cosine = if squared_norm >= MIN_ACCURATE_SQUARED_NORM {
-                dot / squared_norm.sqrt()
+            if squared_norm >= MIN_ACCURATE_SQUARED_NORM {
+                -compute_cosine::<L>(vector, row, dot, squared_norm.sqrt())
             } else {
-                let norm = compute_precise_dot(row, row).sqrt().max(f64::MIN_POSITIVE);
-                (compute_precise_dot(vector, row) / norm) as f32
-            };
-            -cosine.clamp(-1.0, 1.0)
+                let product = compute_precise_dot(vector, vector) * compute_precise_dot(row, row);
+                -(compute_precise_dot(vector, row) / product.sqrt().max(f64::MIN_POSITIVE)) as f32
+            }
         }
     }
 }
@@ -309,6 +334,22 @@ pub(crate) mod tests {
             &mut dots,
         );
         assert_eq!(dots, [1.0, 3.0, 5.0, 3.0, 7.0, 11.0]);
+    }
+
+    #[test]
+    fn the_cosine_of_parallel_vectors_is_exact() {
+        for dimension in (1..100).chain([768, 4096]) {
+            for scale in [1.0, 3e-20, 7e12] {
+                let values = (1..=dimension).map(|index| ((index * dimension) as f32).sin());
+                let vector = Vec::from_iter(values.map(|value| value * scale));
+                let query = ExactQuery::new(Metric::Cosine, &vector);
+                for factor in [1.0f32, 3.0, -1.0] {
+                    let row = Vec::from_iter(vector.iter().map(|value| value * factor));
+                    let distance = query.compute_distance(&row);
+                    assert_eq!(distance, -factor.signum(), "{dimension}, {scale}, {factor}");
+                }
+            }
+        }
     }
 
     #[test]

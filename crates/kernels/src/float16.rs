@@ -5,7 +5,9 @@ use half::slice::HalfFloatSliceExt;
 use tidegate_core::Metric;
 
 use crate::arch::lanes::{Lanes, vectorize};
-use crate::float::{Component, sum_products, sum_products_and_squares, sum_squared_differences};
+use crate::float::{
+    Component, compute_cosine, sum_products, sum_products_and_squares, sum_squared_differences,
+};
 use crate::{ExactQuery, InstructionSet, LANE_COUNT, MIN_ACCURATE_SQUARED_NORM};
 
 impl ExactQuery {
@@ -30,7 +32,7 @@ fn compute_distance<L: Lanes>(query: &ExactQuery, row: &[f16]) -> f32 {
         Metric::Dot => -sum_products::<L>(vector, row),
         Metric::Cosine => {
             let [dot, squared_norm] = sum_products_and_squares::<L>(vector, row);
-            -(dot / squared_norm.sqrt()).clamp(-1.0, 1.0)
+            -compute_cosine::<L>(vector, row, dot, squared_norm.sqrt())
         }
     }
 }
@@ -71,6 +73,17 @@ mod tests {
                     }
                 }
             }
+        }
+    }
+
+    #[test]
+    fn the_cosine_of_a_row_with_itself_is_exact() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for dimension in 1..100 {
+            let row =
+                Vec::from_iter((0..dimension).map(|_| f16::from_f32(rng.random_range(-1.0..1.0))));
+            let query = ExactQuery::new(Metric::Cosine, &row.to_f32_vec());
+            assert_eq!(query.compute_float16_distance(&row), -1.0, "{dimension}");
         }
     }
 }
