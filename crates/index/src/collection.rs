@@ -127,6 +127,8 @@ impl CollectionIndexes {
         {
             return Self {
                 vectors: factory.create_vector_index(),
+                // One that a leftover marker has started would restore the previous kind.
+                replacement: None,
                 ..self.clone()
             };
         }

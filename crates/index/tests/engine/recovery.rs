@@ -286,6 +286,27 @@ fn a_restart_during_a_rebuild_to_another_kind_builds_only_the_replacement() {
 }
 
 #[test]
+fn a_replayed_rebuild_keeps_its_saved_result_although_its_marker_remains() {
+    let rows = generate_rows(0..3_000);
+    let mut fixture = Fixture::open(create_loaded_fixture(IndexKind::Partitioned, &rows).close());
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    fixture.apply(Operation::SetIndexKind(Some(IndexKind::Graph)));
+    let mut markers = fixture.list_index_files();
+    markers.retain(|path| path.extension() == Some("rebuild".as_ref()));
+    fixture.engine.set_paused(false);
+    fixture.wait_until_indexed();
+    let directory = fixture.close_without_row_checkpoint();
+    // A crash can follow the save and precede the removal of the marker.
+    std::fs::write(&markers[0], []).unwrap();
+
+    let mut fixture = Fixture::open(directory);
+    fixture.apply(Operation::SetIndexKind(Some(IndexKind::Graph)));
+    fixture.wait_until_indexed();
+    assert_eq!(fixture.engine.get_status().indexes[0].name, "graph");
+}
+
+#[test]
 fn a_purge_during_a_rebuild_keeps_both_the_saved_index_and_the_request() {
     let kind = IndexKind::default();
     let purge_during_rebuild = || {
