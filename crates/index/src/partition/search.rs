@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use smallvec::SmallVec;
 use tidegate_core::Metric;
+use tidegate_core::preemption::yield_thread;
 use tidegate_kernels::{Candidates, LANE_COUNT, compute_dot};
 use tidegate_store::Slot;
 use tidegate_store::disk::has_read_ended;
@@ -98,6 +99,9 @@ const COMPACTNESS_SAMPLE_LENGTH: usize = 4;
 const RETRY_GROWTH: f32 = 4.0;
 
 const RECENT_SLOT_COUNT: usize = 512;
+
+/// The most rows that are scored between two checks for cancellation.
+const MAX_ROWS_PER_YIELD: usize = 1_024;
 
 #[derive(Default)]
 struct Scratch {
@@ -213,6 +217,11 @@ impl RoutingDistances {
     }
 }
 
+/// Lets the executor suspend the search, and returns whether its result will be discarded.
+fn is_cancelled() -> bool {
+    has_read_ended() || yield_thread().is_err()
+}
+
 fn compute_error_margin(strictness: f32) -> f32 {
     ERROR_MARGIN + 0.4 * strictness.log2()
 }
@@ -263,7 +272,7 @@ impl Search<'_> {
         loop {
             while !self.scan_lists(std::mem::take(&mut is_first_scan)) {
                 self.hit_rank *= RETRY_GROWTH;
-                if has_read_ended() || !self.reranker.accept_rank(self.hit_rank) {
+                if is_cancelled() || !self.reranker.accept_rank(self.hit_rank) {
                     return;
                 }
             }
@@ -275,7 +284,7 @@ impl Search<'_> {
             } = self.scratch;
             hit_ranks.finish_round(&descent.lists, row_scanner.get_summaries(), self.reranker);
             let length = self.plan_round(rule, self.adapt_to_last_hit(distances));
-            if has_read_ended() || !length.is_some_and(|length| self.take_lists(length)) {
+            if is_cancelled() || !length.is_some_and(|length| self.take_lists(length)) {
                 return;
             }
         }
@@ -754,7 +763,12 @@ impl Search<'_> {
         query
             .allowed_slots
             .inspect(|filter| filter.retain_slots(slots));
-        self.reranker.rerank(slots);
+        for slots in slots.chunks(MAX_ROWS_PER_YIELD) {
+            if is_cancelled() {
+                return;
+            }
+            self.reranker.rerank(slots);
+        }
         for item in copy_sets {
             self.tree
                 .copy_sets

@@ -1,5 +1,6 @@
 //! Tests of the engine through its public API.
 
+mod cancellation;
 mod collisions;
 mod concurrency;
 mod disk_reads;
