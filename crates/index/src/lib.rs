@@ -18,6 +18,7 @@
 mod attribute;
 mod calibration;
 mod catch_up;
+mod central_rows;
 mod checkpoint;
 mod collection;
 pub mod collector;

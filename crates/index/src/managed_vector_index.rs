@@ -13,6 +13,7 @@ use tidegate_store::{Collection, Slot, TableView};
 
 use crate::attribute::ManagedAttributeIndex;
 use crate::calibration::{CodeScanCalibration, IndexCalibration};
+use crate::central_rows::CentralRows;
 use crate::checkpoint::parts::{ImageReader, ImageWriter};
 use crate::context::EngineContext;
 use crate::image::Part;
@@ -49,6 +50,7 @@ pub(crate) struct ManagedVectorIndex {
     pub calibration: IndexCalibration,
     pub code_scans: CodeScanCalibration,
     pub partial_indexes: PartialIndexes,
+    pub central_rows: CentralRows,
     is_training: AtomicBool,
 }
 
@@ -63,6 +65,7 @@ impl ManagedVectorIndex {
             calibration: IndexCalibration::default(),
             code_scans: CodeScanCalibration::default(),
             partial_indexes: PartialIndexes::default(),
+            central_rows: CentralRows::default(),
             is_training: AtomicBool::new(false),
         }
     }
@@ -114,6 +117,7 @@ impl DerivedIndex for ManagedVectorIndex {
             Some(slot_count) => legacy::load_index(&*index, image, slot_count, thread_pool)?,
             None => index.load(&header.index_state, image, context)?,
         };
+        self.central_rows.refresh_rows(&*index, image.table, &slots);
         assert!(
             self.index.set(index).is_ok(),
             "the index was used before its load"
@@ -148,6 +152,7 @@ impl DerivedIndex for ManagedVectorIndex {
             },
         );
         self.partial_indexes.insert(slots, table);
+        self.central_rows.insert_rows(slots, table);
         self.context
             .inserted_row_count
             .fetch_add(slots.len() as u64, Ordering::Relaxed);
@@ -165,6 +170,7 @@ impl DerivedIndex for ManagedVectorIndex {
 
     fn remove(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
         self.partial_indexes.remove(slots, table);
+        self.central_rows.remove_rows(slots);
         self.get_index().remove(
             slots,
             UpdateContext {
@@ -182,6 +188,8 @@ impl DerivedIndex for ManagedVectorIndex {
             thread_pool: None,
         };
         let is_more_due = self.get_index().maintain(context);
+        self.central_rows
+            .refresh_rows(self.get_index(), table, indexed_slots);
         let outcome = WorkClass::Maintenance.try_run(|| self.get_index().train(context));
         self.is_training
             .store(outcome != Ok(false), Ordering::Relaxed);

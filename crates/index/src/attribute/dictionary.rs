@@ -21,7 +21,7 @@ const MAX_FIELD_COUNT: usize = 4096;
 const MAX_PATHS_PER_ROOT: usize = 1024;
 const MAX_FIELD_NAME_BYTES: usize = 256;
 /// A longer array gets one [`Tag::LongArray`] term, which bounds the index size per attribute.
-const MAX_ARRAY_ELEMENTS: usize = 64;
+pub(super) const MAX_ARRAY_ELEMENTS: usize = 64;
 
 /// What the index knows of an attribute name.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]

@@ -133,6 +133,11 @@ impl<'a> Candidates<'a> {
         self.selection.get_list_length()
     }
 
+    /// Returns the most times that one row can count in that bound.
+    pub fn count_max_repeats(&self) -> usize {
+        self.selection.count_max_repeats()
+    }
+
     /// Estimates the share of all rows that are candidates.
     pub fn estimate_fraction(&self) -> f32 {
         self.selection

@@ -8,9 +8,10 @@ use tidegate_store::Slot;
 use super::AttributeSnapshot;
 use super::codes::FieldCodes;
 use super::column::{Column, ColumnTest};
+use super::dictionary::MAX_ARRAY_ELEMENTS;
 use super::field_query::FieldQuery;
 use super::run::Run;
-use super::term::{FieldId, SHAPE_PREFIX};
+use super::term::{FieldId, SHAPE_PREFIX, get_element_field, is_single_term};
 use crate::slot_set::SlotSet;
 
 /// Consecutive postings of one run, or the slots of a [`Selection::Slots`].
@@ -145,6 +146,23 @@ impl<'a> Selection<'a> {
             Self::Field(lookup) => lookup.lists.iter().map(|list| list.range.len()).sum(),
             Self::Intersection(operands) => operands[0].get_list_length(),
             Self::Union(operands) => operands.iter().map(Self::get_list_length).sum(),
+        }
+    }
+
+    /// Returns how often [`visit_lists`](Self::visit_lists) can yield a row whose arrays repeat no element.
+    pub fn count_max_repeats(&self) -> usize {
+        match self {
+            Self::Field(FieldLookup { query, .. })
+                if query.field == get_element_field(query.field) =>
+            {
+                match query.ranges.iter().all(is_single_term) {
+                    true => query.ranges.len().clamp(1, MAX_ARRAY_ELEMENTS),
+                    false => MAX_ARRAY_ELEMENTS,
+                }
+            }
+            Self::All | Self::Field(_) | Self::Slots(_) | Self::Exclusion(_) => 1,
+            Self::Intersection(operands) => operands[0].count_max_repeats(),
+            Self::Union(operands) => operands.iter().map(Self::count_max_repeats).sum(),
         }
     }
 

@@ -11,13 +11,15 @@
 //! | matches a small share, without codes or columns | search the vector index, which tests the candidates on a bitmap |
 //! | matches a large share, without columns | search the vector index, and parse the attributes of the candidates |
 
+use tidegate_core::preemption::yield_thread;
 use tidegate_filter::Filter;
 use tidegate_store::Slot;
 
 use super::exact::{ScanInput, scan_exactly};
+use super::match_count::{get_max_exact_match_count, has_more_matches};
 use super::search::{Structure, search_partial_index};
 use super::top_hits::{Criteria, TopHits};
-use crate::attribute::{AttributeReader, Candidates, ColumnFilter, SCORED_ROWS_PER_HIT};
+use crate::attribute::{AttributeReader, Candidates, ColumnFilter};
 use crate::calibration::model::SearchRule;
 use crate::calibration::{IndexCalibration, MIN_SAMPLED_K};
 use crate::collection::CollectionIndexes;
@@ -67,12 +69,20 @@ pub(super) struct FilteredSearch<'a> {
 impl FilteredSearch<'_> {
     /// Fills `hits` with min(k, matching rows) rows. Without `rule`, they are the true nearest.
     pub fn run(&self, rule: Option<&SearchRule>, hits: &mut TopHits<'_>) {
-        let min_length = 2 * SCORED_ROWS_PER_HIT * hits.criteria.k;
-        if self.candidates.get_list_length() > min_length {
+        let Criteria { table, k, .. } = hits.criteria;
+        let max_exact_count = get_max_exact_match_count(k);
+        if self.candidates.get_list_length() > max_exact_count {
             self.get_calibration().record_search();
-            if rule.is_some_and(|rule| self.search_approximately(rule, hits)) {
+            if let Some(rule) = rule
+                && has_more_matches(table, self.filter, &self.candidates, max_exact_count)
+                && self.search_approximately(rule, hits)
+            {
                 return;
             }
+        }
+        // The executor discards the hits of a read that it has cancelled.
+        if yield_thread().is_err() {
+            return;
         }
         let slots = if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             Some(self.candidates.to_list())

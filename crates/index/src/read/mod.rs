@@ -5,6 +5,7 @@ mod exact;
 mod filtered;
 mod fusion;
 mod groups;
+mod match_count;
 mod open;
 mod parallel;
 mod scan;

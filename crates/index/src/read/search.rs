@@ -5,6 +5,7 @@ use tidegate_store::Slot;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
+use super::match_count::get_max_exact_match_count;
 use super::top_hits::TopHits;
 use crate::attribute::AttributeReader;
 use crate::calibration::model::SearchRule;
@@ -41,7 +42,7 @@ impl Structure<'_> {
         is_tiny(distance) && is_tiny(distance * compute_factor())
     }
 
-    /// Scans `tail`, and searches the structure until `rule` ends the search.
+    /// Scans `tail` and the central rows, and searches the structure until `rule` ends the search.
     pub fn search(
         self,
         indexes: &CollectionIndexes,
@@ -60,6 +61,7 @@ impl Structure<'_> {
             allowed_slots,
             match_fraction,
         };
+        indexes.vectors.structure.central_rows.submit_rows(hits);
         match index {
             Some(index) => {
                 index.search(&query, rule, hits);
@@ -142,7 +144,8 @@ impl Planner<'_> {
         let Some(partial) = managed.partial_indexes.find_index(filter) else {
             return false;
         };
-        search_partial_index(indexes, &partial, 1.0, tail, hits)
+        partial.get_row_count() > get_max_exact_match_count(hits.criteria.k)
+            && search_partial_index(indexes, &partial, 1.0, tail, hits)
     }
 }
 

@@ -5,7 +5,7 @@ use tempfile::TempDir;
 use tidegate_core::command::Operation;
 use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Filter;
-use tidegate_index::{EngineOptions, IndexStatus, SearchQuery};
+use tidegate_index::{EngineOptions, IndexStatus, SearchCost, SearchQuery};
 
 use crate::fixture::*;
 
@@ -340,4 +340,76 @@ fn a_search_keeps_its_recall_while_many_deleted_rows_precede_its_hits() {
     let _old_view = fixture.open_view();
     fixture.write(&[], &Vec::from_iter(0..300));
     fixture.assert_recall(&queries, build_query(&[], 10));
+}
+
+#[test]
+fn a_new_row_near_the_mean_is_found_at_once_and_after_a_restart() {
+    for (metric, offset) in [(Metric::L2, 0.0), (Metric::Cosine, 3.0)] {
+        let mut topics = Topics::new();
+        topics.centers.truncate(100);
+        let mut vectors = topics.generate_vectors(40_100, 1.6);
+        vectors
+            .iter_mut()
+            .flatten()
+            .for_each(|value| *value += offset);
+        let (queries, rows) = vectors.split_at(100);
+        let mut fixture = load_vectors(metric, rows);
+        calibrate_effort(&fixture, queries, build_query(&[], 10), |status| {
+            status.sampled_recall
+        });
+        let central_number = rows.len() as u64;
+        fixture.write(&[TestRow::new(central_number, vec![offset; 64])], &[]);
+        for _ in 0..2 {
+            fixture.wait_until_indexed();
+            let view = fixture.open_view();
+            let [expected, actual] = [true, false].map(|is_exact| {
+                let is_hit = |vector: &&Vec<f32>| {
+                    let query = SearchQuery {
+                        is_exact,
+                        ..build_query(vector, 10)
+                    };
+                    search_numbers(&view, &query).contains(&central_number)
+                };
+                queries.iter().filter(is_hit).count()
+            });
+            assert!(
+                expected >= 30 && actual >= expected,
+                "{metric}: {actual} of {expected} searches found the row"
+            );
+            drop(view);
+            fixture = open_fixture(fixture.close());
+        }
+    }
+}
+
+#[test]
+fn few_matches_are_scored_exactly_although_the_index_lists_many_candidates() {
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
+    let (mut rows, long_name) = (generate_rows(0..20_000), "x".repeat(300));
+    for row in &mut rows {
+        let (start, end) = (row.number, row.number + 200);
+        let tags = Vec::from_iter((0..40).filter(|_| start % 100 == 0));
+        row.attributes =
+            format!(r#"{{"start":{start},"end":{end},"tags":{tags:?},"{long_name}":{start}}}"#);
+    }
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    let view = fixture.open_view();
+    for filter in [
+        r#"{"start": {"$lte": 10000}, "end": {"$gt": 10000}}"#.to_owned(),
+        r#"{"tags": {"$gte": 0}}"#.to_owned(),
+        format!(r#"{{"{long_name}": {{"$lt": 200}}}}"#),
+    ] {
+        let filter = Filter::parse(&filter).unwrap();
+        assert_eq!(view.count_rows(Some(&filter)), Ok(200));
+        for vector in &generate_queries(20) {
+            let query = SearchQuery {
+                filter: Some(&filter),
+                ..build_query(vector, 10)
+            };
+            SearchCost::take_from_thread();
+            assert_eq!(measure_recall(&view, &query), 1.0, "{filter:?}");
+            assert_eq!(SearchCost::take_from_thread().entry_count, 0, "{filter:?}");
+        }
+    }
 }
