@@ -120,6 +120,8 @@ pub struct ShardRanking {
     pub reference_distance: f32,
     /// The squared distance of the nearest cell. Outliers among the rows do not raise it.
     pub cell_distance: f32,
+    /// Which of 256 ranges of consecutive cells holds that cell.
+    pub region: u8,
     /// A row that equals the query is in the nearest shard or in one of these, however distant they are.
     pub required_shards: SmallVec<[u16; 4]>,
 }
@@ -252,6 +254,7 @@ impl Neighborhoods {
                 distances,
                 reference_distance: self.compute_reference_distance(cell_distance),
                 cell_distance,
+                region: (256 * search.find_nearest_cell() / self.cells.len()) as u8,
                 required_shards,
             }
         })

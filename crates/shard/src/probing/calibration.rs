@@ -1,14 +1,17 @@
 //! Learns how remote a shard can be and still hold hits, from searches that ask every shard.
+//!
+//! The samples are stratified by [region](ShardRanking::region). A limit applies only in the regions
+//! that have a recent sample, and each adds one sample to it, however often its queries repeat.
 
 use std::time::{Duration, Instant};
 
-use tidegate_placement::{Histogram, ShardDistance};
+use tidegate_placement::{Histogram, ShardDistance, ShardRanking};
 
 /// Searches ask every shard until this many have been sampled. A prior counts as this many.
 const MIN_SAMPLE_COUNT: f32 = 250.0;
 /// Older samples fade once there are this many.
 const MAX_SAMPLE_COUNT: f32 = 4500.0;
-/// The shard requests that sampling adds, as a share of the others.
+/// The shard requests that periodic sampling adds, as a share of the others.
 const SAMPLING_OVERHEAD: f32 = 0.01;
 /// The same, while a prior is being checked against real queries.
 const INITIAL_SAMPLING_OVERHEAD: f32 = 0.25;
@@ -42,6 +45,10 @@ pub(super) struct Calibration {
     /// Sampling does not depend on the query, so the samples are representative.
     searches_until_sample: u32,
     sampled_at: Instant,
+    /// By region, whether it has a recent sample. A prior covers all.
+    is_region_sampled: [bool; 256],
+    /// Each periodic sample makes one more region due for a sample, in turn.
+    next_expiring_region: u8,
 }
 
 impl Calibration {
@@ -61,17 +68,33 @@ impl Calibration {
             mean_probe_count: 1.0,
             searches_until_sample: 0,
             sampled_at: now,
+            is_region_sampled: [prior.is_some(); 256],
+            next_expiring_region: 0,
         }
+    }
+
+    /// Returns a value that is greater for a calibration that is more worth keeping.
+    pub(super) fn get_priority(&self) -> (bool, Instant) {
+        (self.sample_count >= MIN_SAMPLE_COUNT, self.sampled_at)
+    }
+
+    fn has_initial_samples(&self) -> bool {
+        self.sample_count >= MIN_SAMPLE_COUNT + INITIAL_SAMPLE_COUNT
     }
 
     /// Returns the limit for a search, or `None` if it is a sample and asks every shard.
     pub(super) fn admit_search(
         &mut self,
-        shards: &[ShardDistance],
+        ranking: &ShardRanking,
         now: Instant,
     ) -> Option<ShardDistance> {
+        let shards = &ranking.distances;
         let probe_count = shards.iter().filter(|&&shard| shard <= self.limit).count();
         self.mean_probe_count += 0.05 * (probe_count as f32 - self.mean_probe_count);
+        if !self.is_region_sampled[usize::from(ranking.region)] {
+            self.sampled_at = now;
+            return None;
+        }
         if self.sample_count >= MIN_SAMPLE_COUNT
             && self.limit < ShardDistance::MAX
             && self.searches_until_sample > 0
@@ -80,9 +103,12 @@ impl Calibration {
             self.searches_until_sample -= 1;
             return Some(self.limit);
         }
-        let overhead = match self.sample_count < MIN_SAMPLE_COUNT + INITIAL_SAMPLE_COUNT {
-            true => INITIAL_SAMPLING_OVERHEAD,
-            false => SAMPLING_OVERHEAD,
+        let overhead = if self.has_initial_samples() {
+            self.is_region_sampled[usize::from(self.next_expiring_region)] = false;
+            self.next_expiring_region = self.next_expiring_region.wrapping_add(1);
+            SAMPLING_OVERHEAD
+        } else {
+            INITIAL_SAMPLING_OVERHEAD
         };
         let extra_ratio = shards.len() as f32 / self.mean_probe_count.max(1.0) - 1.0;
         self.searches_until_sample = (extra_ratio / overhead).ceil() as u32;
@@ -90,8 +116,8 @@ impl Calibration {
         None
     }
 
-    /// Adds a search with the distances of all `shards`, and of the shard of each of its `hits`.
-    pub(super) fn record_sample(&mut self, shards: &[ShardDistance], hits: &[ShardDistance]) {
+    /// Adds a search with its `ranking`, and the distance of the shard of each of its `hits`.
+    pub(super) fn record_sample(&mut self, ranking: &ShardRanking, hits: &[ShardDistance]) {
         if hits.is_empty() {
             return;
         }
@@ -101,12 +127,17 @@ impl Calibration {
         if self.excess_misses > MAX_EXCESS_MISSES {
             *self = Self::new(None, self.max_missed_share, self.sampled_at);
         }
+        let is_region_sampled = &mut self.is_region_sampled[usize::from(ranking.region)];
+        if std::mem::replace(is_region_sampled, true) && self.has_initial_samples() {
+            return;
+        }
         self.sample_count += 1.0;
         self.histogram.add_search(hits.iter().copied());
         self.histogram.limit_searches(MAX_SAMPLE_COUNT);
         self.mean_limit = self.histogram.find_limit(self.max_missed_share);
 
         // Every search asks its nearest shard.
+        let shards = &ranking.distances;
         let asked_limit = shards
             .iter()
             .min()

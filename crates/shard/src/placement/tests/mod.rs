@@ -1,5 +1,6 @@
 //! Training, assignment and probing together, with shards that answer exactly.
 
+mod mixed_traffic;
 mod varied_norms;
 
 use std::sync::Arc;
@@ -89,6 +90,8 @@ struct Fixture {
     row_shards: Vec<RowShards>,
     prober: Arc<Prober>,
     k: usize,
+    /// The text of the filter of filtered searches.
+    filter: &'static str,
 }
 
 impl Fixture {
@@ -110,12 +113,13 @@ impl Fixture {
             row_shards,
             prober: Prober::new(Arc::new(decoded)),
             k: K,
+            filter: r#"{"a":1}"#,
         }
     }
 
     /// Returns the mean shards asked and the recall, among the rows that `is_match` accepts.
     fn run_searches(&self, queries: &Matrix, is_match: Option<fn(usize) -> bool>) -> (f32, f32) {
-        let filter = is_match.map(|_| Filter::parse(r#"{"a":1}"#).unwrap());
+        let filter = is_match.map(|_| Filter::parse(self.filter).unwrap());
         let (mut asked_count, mut found_count) = (0, 0);
         for vector in queries.values.chunks_exact(queries.dimension) {
             let query = ExactQuery::new(self.metric, vector);
