@@ -27,6 +27,7 @@ use crate::freshness::Freshness;
 use crate::gossip::Gossip;
 use crate::health::HealthMonitor;
 use crate::identity::Identity;
+use crate::intervals::Intervals;
 use crate::markers::Marker;
 use crate::member_history::MemberHistory;
 use crate::pacer::Pacer;
@@ -65,6 +66,9 @@ pub(crate) struct Context {
     /// Whether [`Marker::UnknownRemovals`] is present.
     pub(crate) has_unknown_removals: AtomicBool,
     pub(crate) has_quota_error: AtomicBool,
+    /// Is set before [`RecoveryCause::LogForked`], which waits for the disk.
+    pub(crate) is_log_forked: AtomicBool,
+    pub(crate) intervals: Intervals,
     pub(crate) gossip: Gossip,
     pub(crate) freshness: Freshness,
     pub(crate) checksums: Checksums,
@@ -119,7 +123,8 @@ impl Context {
         let faults = watch::Sender::default();
         let view = watch::Sender::default();
         required_version.raise(store.get_cluster_version())?;
-        let recovery_cause = match Marker::LogForked.is_present(&config.directory)? {
+        let is_log_forked = Marker::LogForked.is_present(&config.directory)?;
+        let recovery_cause = match is_log_forked {
             true => RecoveryCause::LogForked,
             false => RecoveryCause::Starting,
         };
@@ -140,6 +145,8 @@ impl Context {
                 .is_present(&config.directory)?
                 .into(),
             has_quota_error: AtomicBool::new(false),
+            is_log_forked: is_log_forked.into(),
+            intervals: Intervals::default(),
             freshness: Freshness::default(),
             checksums: Checksums::default(),
             queue: CommandQueue::default(),
@@ -298,6 +305,10 @@ impl Context {
 
     pub(crate) fn list_members(&self) -> Vec<crate::Member> {
         let members = self.view.borrow().list_members();
+        let is_starting = members.is_empty() && self.identity.get_cluster_id().is_some();
+        if is_starting || self.is_log_forked.load(Ordering::Acquire) {
+            return Vec::new();
+        }
         // The node knows no cluster, or is a one-replica database, whose address may have changed.
         let replica = self.get_replica();
         if members.iter().all(|member| member.replica == replica) {

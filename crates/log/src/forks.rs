@@ -165,7 +165,7 @@ impl Consensus {
     /// Stops this node if its last entry is from `leader` of `term`, which has forked.
     pub(crate) async fn stop_follower(
         &self,
-        context: &Context,
+        context: &Arc<Context>,
         leader: ReplicaId,
         term: u64,
     ) -> Result<(), RequestError> {

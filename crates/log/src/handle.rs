@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::{
-    BuildVersion, ClusterIdentity, ClusterTerm, ClusterVersion, Command, Error, Result, Timestamp,
+    BuildVersion, ClusterIdentity, ClusterTerm, ClusterVersion, Command, Error, ErrorCode, Result,
+    Timestamp,
 };
 use tidegate_store::{RequestState, StoreWriter};
 use tokio::sync::oneshot::error::RecvError;
@@ -21,10 +22,11 @@ use crate::context::Context;
 use crate::faults::LogFaults;
 use crate::history::check_log_not_forked;
 use crate::identity::EpochStart;
+use crate::intervals::LogInterval;
 use crate::queue::{MAX_COMMAND_BYTES, Waiter};
 use crate::required_version::RequiredVersion;
 use crate::runtime::LogThread;
-use crate::status::{LogStatus, NodeReport, PeerReport};
+use crate::status::{LogStatus, NodeReport, PeerReport, RecoveryCause};
 use crate::transport::MembershipChange;
 use crate::{admin, host, membership, proposer, retention, transport, version};
 
@@ -211,7 +213,7 @@ impl ReplicatedLog {
     /// `NOT_READY` if no leader confirms one by `deadline`. Concurrent calls share one request.
     pub async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
         let timestamp = self.context.freshness.confirm(deadline).await?;
-        self.context.checksums.check_not_divergent()?;
+        self.check_serving()?;
         Ok(timestamp)
     }
 
@@ -268,7 +270,8 @@ impl ReplicatedLog {
         self.context.identity.list_epoch_starts()
     }
 
-    /// Returns the members, ordered by replica.
+    /// Returns the members, ordered by replica. A node that has yet to read its log, or whose log has
+    /// forked, lists none.
     pub fn list_members(&self) -> Vec<Member> {
         self.context.list_members()
     }
@@ -293,6 +296,35 @@ impl ReplicatedLog {
         self.context.checksums.is_divergent() || check_log_not_forked(&self.context).is_err()
     }
 
+    /// Returns `NOT_READY` if [`Self::is_log_forked`]. Call it again after any wait.
+    pub fn check_serving(&self) -> Result<()> {
+        self.context.checksums.check_not_divergent()?;
+        check_log_not_forked(&self.context)
+            .map_err(|_| Error::new(ErrorCode::NotReady, RecoveryCause::LogForked.to_string()))
+    }
+
+    /// Returns the interval of the applied rows. Call it after reading them.
+    pub fn get_interval(&self) -> LogInterval {
+        self.context.intervals.get_current()
+    }
+
+    /// Checks that this node's log had reached `timestamp` by the end of `interval`, if it is in `epoch`.
+    ///
+    /// Returns `INVALID_TOKEN` for a position of another log, and `NOT_READY` if this node may have yet
+    /// to reach `interval`.
+    pub fn check_position(
+        &self,
+        epoch: u32,
+        interval: LogInterval,
+        timestamp: Timestamp,
+    ) -> Result<()> {
+        self.context.intervals.check_position(
+            (epoch, interval, timestamp),
+            self.context.store.get_applied_timestamp(),
+            &self.context.freshness,
+        )
+    }
+
     /// Checks that a token with `term` and `timestamp` belongs to this node's history.
     ///
     /// Returns `INVALID_TOKEN` for the token of another cluster or an abandoned epoch, or one beyond
@@ -300,7 +332,7 @@ impl ReplicatedLog {
     /// token's epoch. A read must call it again after waiting for a watermark, because an epoch may
     /// have begun.
     pub fn check_token(&self, term: ClusterTerm, timestamp: Timestamp) -> Result<()> {
-        self.context.checksums.check_not_divergent()?;
+        self.check_serving()?;
         self.context
             .identity
             .check_token(term, timestamp, &self.context.freshness)

@@ -3,6 +3,7 @@
 //! That happens when an epoch began without the node, or when old disks revived an old membership.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,6 @@ use crate::identity::EpochStart;
 use crate::markers::Marker;
 use crate::raft_types::{LogId, Proposal, Vote, get_term, to_position};
 use crate::rejoin::{LogPosition, get_epoch, split_term};
-use crate::status::RecoveryCause;
 use crate::transport::{CONTROL_TIMEOUT, Lane, NodeDescription, Request, RequestError, Response};
 use crate::wal::MAX_READ_BYTES;
 
@@ -245,23 +245,19 @@ impl Consensus {
         }
     }
 
-    /// Always fails. The restart ends any leadership of this node.
-    pub(crate) async fn record_divergence(&self, context: &Context) -> Result<(), RequestError> {
-        if let Err(error) = context
-            .change_marker(|directory| Marker::LogForked.create_file(directory))
-            .await
-        {
-            tracing::error!(%error, "cannot store the divergence");
-        }
-        context.set_recovery_cause(Some(RecoveryCause::LogForked));
-        self.restart_requested.notify_one();
+    /// Stops this node as a fork. Always fails.
+    pub(crate) async fn record_divergence(
+        &self,
+        context: &Arc<Context>,
+    ) -> Result<(), RequestError> {
+        crate::fork_marker::stop_forked_node(context);
         check_log_not_forked(context)
     }
 }
 
 pub(crate) fn check_log_not_forked(context: &Context) -> Result<(), RequestError> {
-    match context.get_recovery_cause() {
-        Some(RecoveryCause::LogForked) => Err(RequestError::Recovering),
-        _ => Ok(()),
+    match context.is_log_forked.load(Ordering::Acquire) {
+        true => Err(RequestError::Recovering),
+        false => Ok(()),
     }
 }

@@ -183,6 +183,11 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
         )
         .await
         {
+            Outcome::Applied(_) if crate::history::check_log_not_forked(context).is_err() => {
+                Outcome::Failed(Error::outcome_unknown(
+                    "the leader has stopped because its log differs from its cluster's",
+                ))
+            }
             // The intact replicas can have other results. The batch is still appended, because an
             // overwrite is the only repair once every voter is divergent.
             Outcome::Applied(_)

@@ -21,7 +21,7 @@ use crate::status::RecoveryCause;
 use crate::transport::Runtimes;
 use crate::wal::{Wal, fetch_peer_log, is_unreadable_log};
 use crate::{
-    admission, branch, catch_up, checksums, failover, freshness, health, leadership,
+    admission, branch, catch_up, checksums, failover, fork_marker, freshness, health, leadership,
     member_history, proposer, record_exchange, report_delivery, retention, seeds, view,
 };
 
@@ -210,6 +210,9 @@ async fn run_consensus(
 ) -> io::Result<()> {
     let previous = admission.take();
     let OpenLog { wal, guard } = opened?;
+    if let Err(error) = fork_marker::create_spare_file(&context.config.directory) {
+        tracing::warn!(%error, "cannot reserve an inode for the marker of a fork");
+    }
     // A log that has reopened unchanged has every vote and entry that the node acknowledged.
     let previous = previous.filter(|previous| previous.log_state == get_log_state(&wal));
     let rejoin = previous.as_ref().map(|previous| previous.rejoin.clone());

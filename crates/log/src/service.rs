@@ -11,24 +11,72 @@ use crate::batch::{BatchPart, CommandBatch};
 use crate::checksums::report_checksums;
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::history::check_log_not_forked;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
 use crate::raft_types::{Proposal, Raft, to_position};
 use crate::record_exchange::report_record;
 use crate::repeats::report_outcomes;
+use crate::transfer::DifferenceRequest;
 use crate::transport::{Confirmation, Request, RequestError, Response};
 use crate::{catch_up, health, membership, replication, transfer};
+
+/// What a response passes on, which decides whether this node may send it.
+#[derive(Clone, Copy)]
+enum Content {
+    /// Entries, or what the node has derived from them.
+    Log,
+    /// The rows of a state transfer.
+    Rows,
+}
+
+impl Content {
+    fn from_request(request: &Request) -> Option<Self> {
+        match request {
+            Request::FetchCheckpointOffer
+            | Request::FetchChunk(_)
+            | Request::Difference(
+                DifferenceRequest::OpenLease { .. }
+                | DifferenceRequest::FetchHeader { .. }
+                | DifferenceRequest::FetchPage { .. },
+            ) => Some(Self::Rows),
+            Request::Difference(_)
+            | Request::FetchEntries { .. }
+            | Request::FetchFragment(_)
+            | Request::FetchRelayed { .. }
+            | Request::FetchChecksums
+            | Request::FetchOutcomes(_)
+            | Request::Confirm { .. }
+            | Request::Rejoin { .. }
+            | Request::RejoinWithRecord { .. }
+            | Request::MeasureRows { .. }
+            | Request::CountCollections => Some(Self::Log),
+            _ => None,
+        }
+    }
+
+    fn check_source(self, context: &Context) -> Result<(), RequestError> {
+        check_log_not_forked(context)?;
+        match self {
+            Self::Log => Ok(()),
+            Self::Rows => Ok(context.checksums.check_transferable()?),
+        }
+    }
+}
 
 pub(crate) async fn handle_request(
     context: &Arc<Context>,
     request: Request,
 ) -> Result<Response, RequestError> {
+    let content = Content::from_request(&request);
+    let check_source = || content.map_or(Ok(()), |content| content.check_source(context));
+    check_source()?;
     let consensus = context
         .consensus
         .load_full()
         .ok_or(RequestError::Recovering)?;
     let raft = &consensus.raft;
-    Ok(match request {
+    let response = match request {
         Request::Append(request) => consensus.handle_append(context, request).await?,
         // The transport takes fragments, and replaces the others with an append unless that fails.
         Request::RelayedAppend(_) | Request::StripedAppend(_) | Request::Fragment(_) => {
@@ -136,7 +184,6 @@ pub(crate) async fn handle_request(
             Response::Difference(transfer::serve_request(context, &consensus, request).await?)
         }
         Request::FetchCheckpointOffer => {
-            context.checksums.check_transferable()?;
             Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
         }
         Request::FetchChecksums => report_checksums(context)?,
@@ -157,7 +204,9 @@ pub(crate) async fn handle_request(
         Request::FetchChunk(request) => {
             Response::Chunk(transfer::read_chunk(context, request).await?)
         }
-    })
+    };
+    // The request may have waited.
+    check_source().map(|()| response)
 }
 
 async fn commit_rejoin_entry(raft: &Raft, entry: Proposal) -> Result<Response, RequestError> {

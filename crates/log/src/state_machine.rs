@@ -18,7 +18,8 @@ use crate::apply_policy::ApplyPolicy;
 use crate::arrival::ChangedKeys;
 use crate::context::Context;
 use crate::host::read_boot_time;
-use crate::identity::{EpochStart, Identity};
+use crate::identity::EpochStart;
+use crate::intervals::{IntervalHistory, LogInterval};
 use crate::member_history::MemberHistory;
 use crate::raft_types::{
     CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
@@ -54,6 +55,8 @@ pub(crate) struct AppliedState {
     /// The term of `last_applied` within its epoch, or 0 below cluster version 4.
     #[serde(skip)]
     token_term: u32,
+    #[serde(skip)]
+    intervals: IntervalHistory,
 }
 
 impl AppliedState {
@@ -89,13 +92,20 @@ impl AppliedState {
         }
     }
 
-    fn get_terms(&self) -> (u32, Vec<u32>) {
+    fn get_terms(&self) -> (u32, Vec<u32>, IntervalHistory) {
         let recovered_terms = self.epoch_starts.iter().map(|start| start.recovered_term);
-        (self.token_term, recovered_terms.collect())
+        (
+            self.token_term,
+            recovered_terms.collect(),
+            self.intervals.clone(),
+        )
     }
 
-    fn set_terms(&mut self, (token_term, recovered_terms): (u32, Vec<u32>)) {
-        self.token_term = token_term;
+    fn set_terms(
+        &mut self,
+        (token_term, recovered_terms, intervals): (u32, Vec<u32>, IntervalHistory),
+    ) {
+        (self.token_term, self.intervals) = (token_term, intervals);
         for (start, term) in self.epoch_starts.iter_mut().zip(recovered_terms) {
             start.recovered_term = term;
         }
@@ -106,7 +116,9 @@ impl AppliedState {
     }
 
     /// Call this before the rows of this state become visible.
-    fn publish_history(&self, identity: &Identity) {
+    fn publish_history(&self, context: &Context) {
+        let identity = &context.identity;
+        context.intervals.publish_history(&self.intervals);
         identity.set_epoch_starts(&self.epoch_starts);
         identity.set_applied_term(self.get_epoch(), self.token_term);
     }
@@ -174,7 +186,7 @@ impl Applier {
         if let Some(cluster_id) = state.cluster_id {
             context.identity.adopt_cluster_id(cluster_id);
         }
-        state.publish_history(&context.identity);
+        state.publish_history(&context);
         if context.store.get_applied_timestamp() > Timestamp::ZERO {
             context.write_history.lock().record_unknown_changes(None);
         }
@@ -360,11 +372,9 @@ impl Applier {
         }
     }
 
-    /// Records `log_id` as applied, and publishes its epoch and term if they are new.
+    /// Records `log_id` as applied, and publishes its epoch and interval if they are new.
     fn advance_state(&self, state: &mut AppliedState, log_id: LogId) {
-        let Context {
-            store, identity, ..
-        } = &*self.context;
+        let store = &self.context.store;
         let previous = state.last_applied.replace(log_id);
         let (epoch, term) = split_term(get_term(&log_id));
         let is_new_epoch = epoch > state.get_epoch();
@@ -380,8 +390,14 @@ impl Applier {
         if is_new_term {
             state.token_term = term;
         }
-        if is_new_epoch || is_new_term {
-            state.publish_history(identity);
+        let interval = LogInterval {
+            term: state.token_term,
+            membership_version: state.membership.log_id().next_index(),
+        };
+        let is_new_interval =
+            (state.intervals).advance_interval(epoch, interval, store.get_applied_timestamp());
+        if is_new_epoch || is_new_interval {
+            state.publish_history(&self.context);
         }
     }
 
@@ -512,7 +528,7 @@ impl Applier {
         let context = &*self.context;
         // The receiver has decoded the same bytes.
         if let Ok(state) = AppliedState::decode(log_state) {
-            state.publish_history(&context.identity);
+            state.publish_history(context);
         }
         (context.write_history.lock()).record_unknown_changes(Some(read_boot_time()));
         context

@@ -72,7 +72,7 @@ impl LogNode {
             (ChecksumState::ChecksumMismatch, _) if log.has_load_mismatch() => Some(format!(
                 "the node loaded other rows than it had saved, and does not serve them; {}",
                 match log.list_members().len() {
-                    1 => "restore a backup into an empty data directory, or accept the rows as \
+                    ..=1 => "restore a backup into an empty data directory, or accept the rows as \
                           docs/internals/checksums.md describes"
                         .into(),
                     _ => self.rebuild_policy.describe_next_step(),

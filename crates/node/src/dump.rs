@@ -14,11 +14,12 @@ use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, f
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
 use tidegate_core::{
-    ClusterIdentity, CollectionId, Error, Result, RowKey, SessionToken, Timestamp, VectorType,
-    Watermark,
+    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
+    VectorType, Watermark,
 };
 use tidegate_filter::Scope;
 use tidegate_index::ReadTarget;
+use tidegate_log::{ChecksumState, ReplicatedLog};
 use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag};
 use tidegate_store::difference::compute_fingerprint;
 use tidegate_store::{Row, Slot, Snapshot, TableView};
@@ -52,8 +53,38 @@ enum Phase {
     End,
 }
 
+/// The node from which a [`Dump`] reads.
+#[derive(Clone)]
+pub struct DumpSource {
+    log: ReplicatedLog,
+    refuses_disputed: bool,
+}
+
+impl DumpSource {
+    fn check_serving(&self) -> Result<()> {
+        self.log.check_serving()?;
+        if self.refuses_disputed && self.log.get_checksum_state() == ChecksumState::Disputed {
+            return Err(Error::unavailable(
+                "the node's checksum state is disputed, so its rows may be wrong; end the dispute, or \
+                 use `tidegate export`",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails if the rows that the dump has yielded may be wrong. The error is final, so that the
+    /// receiver does not keep them and ask another node for the rest.
+    pub fn check_sent_rows(&self) -> Result<()> {
+        self.check_serving().map_err(|error| {
+            let message = format!("the rows sent so far may be wrong: {}", error.message);
+            Error::new(ErrorCode::FailedPrecondition, message)
+        })
+    }
+}
+
 /// Yields the header and then the rows. Each step reads about 1 MiB, and may wait for the disk.
 pub struct Dump {
+    source: DumpSource,
     snapshot: Snapshot,
     identity: ClusterIdentity,
     /// Each with the timestamp through which its rows are left out.
@@ -98,6 +129,12 @@ impl LogNode {
             .gate
             .admit(&requirements, ReadTarget::Catalog, forward)
             .await?;
+
+        let source = DumpSource {
+            log: self.replica.log.clone(),
+            refuses_disputed: request.refuse_disputed,
+        };
+        source.check_serving()?;
 
         // A view would keep every later expired version too. The row store is at least as new, and
         // its snapshot keeps only the versions that it shows.
@@ -149,6 +186,7 @@ impl LogNode {
             (id, Timestamp(base.copied().unwrap_or(0)))
         };
         Ok(Dump {
+            source,
             snapshot,
             identity,
             collections: collections.into_iter().map(get_base).collect(),
@@ -163,6 +201,11 @@ impl LogNode {
 }
 
 impl Dump {
+    /// Returns the source, which must be checked before each message is sent, and at the end.
+    pub fn get_source(&self) -> &DumpSource {
+        &self.source
+    }
+
     /// Appends the next `DumpResponse` to `buffer`, or returns false after the last one.
     pub fn encode_next_message(&mut self, buffer: &mut Vec<u8>) -> bool {
         let start_length = buffer.len();

@@ -67,7 +67,9 @@ impl LogNode {
                 members.into_iter().map(|member| member.url).collect()
             };
             let forwarder = Forwarder::new(&config, config.forwarding.clone(), list_member_urls);
-            let links = Arc::new(LinkSettings::new(&config));
+            let log = replica.log.clone();
+            let get_membership_version = move || log.get_interval().membership_version;
+            let links = Arc::new(LinkSettings::new(&config, get_membership_version));
             let node = Arc::new(Self {
                 reader: Reader::start(&config, replica.clone(), forwarder, Arc::clone(&links))?,
                 sharding: Sharding::start(&replica, links),

@@ -190,6 +190,8 @@ impl GateSource for Replica {
             .engine
             .open_view(target, minimum)
             .map_err(|lag| lag.watermark)?;
+        // A strong read has its confirmation from before its wait.
+        self.log.check_serving().map_err(|_| Watermark::default())?;
         let watermark = view.get_watermark();
         Ok((view, watermark))
     }

@@ -14,6 +14,9 @@ use tidegate_check::rows::{Key, format_id};
 use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
 use tidegate_check::workload::{Workload, WorkloadOptions};
+use tidegate_client::{ConnectionOptions, connect_channel};
+use tidegate_proto::DumpRequest;
+use tidegate_proto::tidegate_client::TidegateClient;
 use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
 
 use crate::fixture::*;
@@ -178,6 +181,84 @@ async fn replicas_without_a_majority_raise_an_alarm_and_keep_their_files() -> Re
     }
     fixture.clients[0].load_rows(0..ROW_COUNT).await?;
     assert!(fixture.verify_all_nodes().await?.1.is_empty());
+    Ok(())
+}
+
+/// Returns a cluster in which node 2 has lost a row and node 1 is stopped, so that node 2 is disputed,
+/// and becomes divergent when node 1 returns. It is not rebuilt.
+async fn start_dispute(row_count: Key) -> Result<Fixture> {
+    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
+    fixture.clients[0].load_rows(0..row_count).await?;
+    fixture.verify_all_nodes().await?;
+    fixture.cluster.nodes[1].terminate().await?;
+    fixture.stop_and_alter(2).await?;
+    let directory = &fixture.cluster.nodes[2].description.data_dir;
+    remove_saved_checksum(directory)?;
+    fs::write(directory.join("LAST_REBUILD"), [])?;
+    fixture.cluster.nodes[2].restart()?;
+    fixture
+        .wait_for_checksum(2, |checksum| checksum["state"] == "disputed")
+        .await?;
+    Ok(fixture)
+}
+
+async fn decide_dispute(fixture: &mut Fixture) -> Result<()> {
+    fixture.cluster.nodes[1].restart()?;
+    fixture
+        .wait_for_checksum(2, |checksum| checksum["state"] == "divergent")
+        .await
+}
+
+#[tokio::test]
+async fn a_waiting_strong_read_is_refused_once_its_node_is_divergent() -> Result<()> {
+    let mut fixture = start_dispute(ROW_COUNT).await?;
+    let faults = json!({"index_delay_ms": 600_000});
+    fixture.cluster.nodes[2].inject_faults(faults).await?;
+    fixture.clients[0].load_rows(0..1).await?;
+    let (client, mut search) = (fixture.clients[2].clone(), build_search(0, 1));
+    (search["consistency"], search["on_lag"]) = ("strong".into(), "wait".into());
+    search["timeout_ms"] = 15_000.into();
+    let end_wait = async {
+        decide_dispute(&mut fixture).await?;
+        fixture.cluster.nodes[2].clear_faults().await
+    };
+    let (reply, ()) = tokio::try_join!(client.call(Method::POST, "/search", search), end_wait)?;
+    assert_eq!(reply.get_error_code(), Some("NOT_READY"), "{reply:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dispute_refuses_a_backup_and_a_divergence_ends_a_dump() -> Result<()> {
+    // The dump must exceed the buffers between the node and this test.
+    let mut fixture = start_dispute(40_000).await?;
+    let url = fixture.cluster.nodes[2].description.url.clone();
+    let channel = connect_channel(&url, &ConnectionOptions::default()).await?;
+    let mut stream = wait_until("a dump", async || {
+        let mut client = TidegateClient::new(channel.clone());
+        Ok(client.dump(DumpRequest::default()).await?.into_inner())
+    })
+    .await?;
+
+    let directory = tempfile::tempdir()?;
+    wait_until("the refusal of a backup", async || {
+        let mut backup = std::process::Command::new(BINARY);
+        backup.arg("backup").arg(directory.path().join("backup"));
+        let output = backup.args(["--url", &url]).output()?;
+        assert!(!output.status.success(), "{output:?}");
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(message.contains("disputed"), "{message}");
+        Ok(())
+    })
+    .await?;
+
+    decide_dispute(&mut fixture).await?;
+    let status = loop {
+        match stream.message().await {
+            Ok(message) => assert!(message.is_some(), "the dump was completed"),
+            Err(status) => break status,
+        }
+    };
+    assert!(status.message().contains("may be wrong"), "{status}");
     Ok(())
 }
 

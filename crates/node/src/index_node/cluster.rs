@@ -39,6 +39,8 @@ pub(super) struct Membership {
     pub log_nodes: Vec<LogNode>,
     /// The last known leader.
     pub leader_replica: Option<u32>,
+    /// Whether `map` has every change that was committed before this process started.
+    pub is_current: bool,
 }
 
 pub(super) struct ClusterView {
@@ -60,6 +62,12 @@ pub(super) struct ClusterView {
     pub memory: Arc<MemoryMonitor>,
     /// Nearest first, and never empty. They are the seeds until a log node has answered.
     log_nodes: ArcSwap<Vec<Arc<RemoteLink>>>,
+    /// They are asked only while no log node is healthy.
+    seed_urls: Vec<String>,
+    /// On the boot clock.
+    started_at: Duration,
+    /// The highest that a log node of the current epoch has reported.
+    membership_version: Arc<AtomicU64>,
     /// Of the log node that gets the heartbeats, modulo the number of log nodes.
     log_node_index: AtomicUsize,
     newest_commit: AtomicU64,
@@ -76,6 +84,7 @@ impl ClusterView {
         seed_urls: &[String],
         links: Arc<LinkSettings>,
         required_version: RequiredVersion,
+        membership_version: Arc<AtomicU64>,
     ) -> Self {
         let create_link = |url: &String| {
             let link = links.get_link("", url);
@@ -97,6 +106,9 @@ impl ClusterView {
             has_shared_backlog: AtomicBool::new(false),
             memory: Arc::default(),
             log_nodes: ArcSwap::from_pointee(seed_urls.iter().map(create_link).collect()),
+            seed_urls: seed_urls.to_vec(),
+            started_at: read_boot_time(),
+            membership_version,
             log_node_index: AtomicUsize::new(0),
             newest_commit: AtomicU64::new(0),
             epoch_learned_at: Mutex::default(),
@@ -152,6 +164,30 @@ impl ClusterView {
         self.log_node_index.store(0, Ordering::Relaxed);
     }
 
+    /// Makes the log node at `url` the current one, if it is a member.
+    pub fn select_log_node(&self, url: &str) {
+        if let Some(index) = self
+            .log_nodes
+            .load()
+            .iter()
+            .position(|link| link.url == url)
+        {
+            self.log_node_index.store(index, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the log nodes, and the other seeds. All known log nodes may have been replaced, or be
+    /// those of a fork.
+    pub fn list_log_nodes_and_seeds(&self) -> Vec<Arc<RemoteLink>> {
+        let mut links = Vec::clone(&self.log_nodes.load());
+        for url in &self.seed_urls {
+            if links.iter().all(|link| link.url != *url) {
+                links.push(self.links.get_link("", url));
+            }
+        }
+        links
+    }
+
     /// Returns whether no log node has had a way to a leader for about 2 s.
     pub fn is_cut_off(&self) -> bool {
         self.cutoff.lock().is_cut_off(&self.log_nodes.load())
@@ -185,7 +221,8 @@ impl ClusterView {
     ///
     /// # Errors
     ///
-    /// Fails if the log node is too old, or belongs to another cluster or to an earlier or abandoned epoch.
+    /// Fails if the log node is too old, belongs to another cluster or to an earlier or abandoned epoch,
+    /// or lacks a known change of the members.
     pub fn record_answer(&self, answer: HeartbeatResponse, sent_at: Duration) -> Result<()> {
         if !self.identity.adopt_cluster_id(answer.cluster_id) {
             let message = format!("it belongs to another cluster, {:016x}", answer.cluster_id);
@@ -214,6 +251,20 @@ impl ClusterView {
         if !is_descendant && confirmed_at <= Some(*self.epoch_learned_at.lock()) {
             let message = format!("it is in epoch {epoch}, the cluster in epoch {known_epoch}");
             return Err(Error::unavailable(message));
+        }
+        let known_version = self.membership_version.load(Ordering::Acquire);
+        if epoch == known_epoch && answer.membership_version < known_version {
+            return Err(Error::unavailable(format!(
+                "it has membership version {}, expected at least {known_version}, so it lags or has \
+                 an old disk; if all log nodes were rolled back, restart this index node",
+                answer.membership_version
+            )));
+        }
+        self.membership_version
+            .store(answer.membership_version, Ordering::Release);
+        if answer.membership_version != known_version {
+            // The earlier answers may have been a fork's.
+            self.newest_commit.store(0, Ordering::Relaxed);
         }
         if epoch != known_epoch {
             *self.epoch_learned_at.lock() = read_boot_time();
@@ -253,10 +304,27 @@ impl ClusterView {
     }
 
     fn update_membership(&self, epoch: u32, answer: HeartbeatResponse) {
+        let has_applied = |timestamp: Option<Timestamp>| {
+            timestamp.is_some_and(|timestamp| answer.applied_timestamp >= timestamp.0)
+        };
+        // Release 0.3 also answers while it starts or replays its log, with any earlier state.
+        if answer.max_cluster_version == 0
+            && !(answer.confirmation.is_some()
+                && has_applied(self.freshness.get_floor(Duration::MAX)))
+        {
+            return;
+        }
         let known = self.membership.borrow().clone();
         let version = (epoch, answer.map_version);
+        // A log node that has passed the known map and has an earlier one shows that it was a fork's.
+        let is_known_map_lost = answer.membership_version != 0
+            && version < known.version
+            && has_applied(Some(Timestamp(known.version.1)));
         let has_new_map =
-            (epoch != known.version.0 || version > known.version) && !answer.map.is_empty();
+            (epoch != known.version.0 || version > known.version || is_known_map_lost)
+                && !answer.map.is_empty();
+        let uptime = read_boot_time().saturating_sub(self.started_at);
+        let becomes_current = !known.is_current && has_applied(self.freshness.get_floor(uptime));
         let leader_replica = answer.leader_replica.or(known.leader_replica);
         // A log node that lags may also have outdated members.
         let has_new_members = answer.applied_timestamp >= self.get_newest_commit().0
@@ -271,7 +339,8 @@ impl ClusterView {
         if has_new_members {
             (membership.log_nodes, membership.leader_replica) = (answer.log_nodes, leader_replica);
         }
-        if has_new_map || has_new_members {
+        membership.is_current |= becomes_current;
+        if has_new_map || has_new_members || becomes_current {
             self.order_log_nodes(&membership);
             self.update_relays(&membership.map);
             self.membership.send_replace(membership);
@@ -322,6 +391,7 @@ impl ChangeSource for ClusterView {
                     .find(|copy| copy.key.layout == request.layout)
             })
             .map(|copy| copy.key.shard);
+        request.min_membership_version = self.membership_version.load(Ordering::Acquire);
         request.needs_sketches = first_shard == Some(request.shard);
         let key = ShardKey {
             layout: request.layout,
@@ -450,12 +520,10 @@ impl super::IndexNode {
     /// Returns the sketches of the active layout's rows, if the node receives them.
     pub(crate) fn get_sketches(&self) -> Option<Arc<SketchTable>> {
         let assignments = self.hosting.assignments.load();
-        assignments
-            .iter()
-            .find(|entry| entry.is_active)?
-            .copy
-            .shard
+        let copy = &assignments.iter().find(|entry| entry.is_active)?.copy;
+        copy.shard
             .get_sketches()
+            .filter(|_| !copy.lacks_membership())
     }
 
     pub(crate) fn get_arrival_clock(&self) -> &ArrivalClock {

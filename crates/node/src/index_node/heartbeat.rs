@@ -1,4 +1,5 @@
-//! Polls one log node at a time, so control traffic grows only linearly with the cluster.
+//! Polls one log node at a time, so control traffic grows only linearly with the cluster. Only while
+//! those fail does a node poll all log nodes and seeds at once.
 //!
 //! An answer proves the node's freshness, and carries the shard map when that has changed. The log
 //! nodes exchange the reports of their index nodes with the leader. Index nodes send each other no
@@ -8,8 +9,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tidegate_log::host::read_boot_time;
 use tidegate_proto::{Confirmation, ExpectedChecksum, HeartbeatRequest};
@@ -34,6 +35,8 @@ const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(1500);
 /// How often a node that has failed over tests the nearest log node.
 const RETURN_INTERVAL: Duration = Duration::from_secs(3);
+/// After this many consecutive heartbeats without a healthy answer, the next goes to all log nodes.
+const MAX_SEQUENTIAL_FAILURES: u32 = 2;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// After this long without heartbeats, the map forgets a removed node anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,6 +65,9 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
     let mut return_time = Instant::now();
     let mut warning_time = Instant::now();
     let mut previous_commit = Timestamp::ZERO;
+    let mut failure_count = 0_u32;
+    // It outlives each round, so that the connections to the seeds stay open during an outage.
+    let mut log_nodes;
     while let Some(node) = node.upgrade() {
         node.busy_percent
             .store(load_monitor.measure_busy_percent(), Ordering::Relaxed);
@@ -69,32 +75,48 @@ pub(super) async fn send_heartbeats(node: Weak<IndexNode>) {
         node.hosting.update_eviction_policies();
         node.reader.measure_read_rate(&mut rate_sample, INTERVAL);
         let (cluster, now) = (&node.cluster, Instant::now());
+        let is_polling_all = failure_count >= MAX_SEQUENTIAL_FAILURES;
         let is_returning = now >= return_time;
-        let log_node = if is_returning {
-            return_time = now + RETURN_INTERVAL;
-            cluster.get_nearest_log_node()
-        } else {
-            cluster.get_current_log_node()
-        };
-        let answer = node.send_heartbeat(&log_node, false, TIMEOUT).await;
-        let floor = cluster.freshness.get_floor(MAX_CONFIRMATION_AGE);
-        let is_healthy = answer.as_ref().is_ok_and(|state| state.is_healthy(floor));
-        if !is_healthy {
-            cluster.skip_log_node(&log_node);
+        log_nodes = if is_polling_all {
+            return_time = now;
+            cluster.list_log_nodes_and_seeds()
         } else if is_returning {
-            cluster.return_to_nearest_log_node();
-        }
-        let delay = match answer {
-            Ok(_) => INTERVAL,
-            Err(error) => {
-                cluster.cutoff.lock().record_failure(&log_node, false);
-                if error.code != ErrorCode::NotReady && now >= warning_time {
-                    warning_time = now + WARNING_INTERVAL;
-                    tracing::warn!(url = log_node.url, %error, "a heartbeat failed");
-                }
-                RETRY_INTERVAL
-            }
+            return_time = now + RETURN_INTERVAL;
+            vec![cluster.get_nearest_log_node()]
+        } else {
+            vec![cluster.get_current_log_node()]
         };
+        let send_heartbeat = |log_node| {
+            let answer = node.send_heartbeat(log_node, false, TIMEOUT);
+            answer.map(move |answer| (log_node, answer))
+        };
+        let mut answers = FuturesUnordered::from_iter(log_nodes.iter().map(send_heartbeat));
+        let mut delay = RETRY_INTERVAL;
+        failure_count = failure_count.saturating_add(1);
+        while let Some((log_node, answer)) = answers.next().await {
+            let floor = cluster.freshness.get_floor(MAX_CONFIRMATION_AGE);
+            match answer {
+                Ok(state) if state.is_healthy(floor) => {
+                    if is_polling_all {
+                        cluster.select_log_node(&log_node.url);
+                    } else if is_returning {
+                        cluster.return_to_nearest_log_node();
+                    }
+                    (delay, failure_count) = (INTERVAL, 0);
+                    break;
+                }
+                Ok(_) => delay = INTERVAL,
+                Err(error) => {
+                    cluster.cutoff.lock().record_failure(log_node, false);
+                    if error.code != ErrorCode::NotReady && now >= warning_time {
+                        warning_time = now + WARNING_INTERVAL;
+                        tracing::warn!(url = log_node.url, %error, "a heartbeat failed");
+                    }
+                }
+            }
+            cluster.skip_log_node(log_node);
+        }
+        drop(answers);
         previous_commit = cluster.get_newest_commit();
         drop(node);
         // The jitter keeps nodes that started together from polling together.

@@ -22,7 +22,7 @@ use super::cluster::ClusterView;
 use crate::counters::Counter;
 use crate::divergence::DIVERGED_PREFIX;
 use crate::monitor::{MIN_BACKLOG_ROWS, find_lagging_collection};
-use crate::sharded::{SubquerySource, create_route_builder};
+use crate::sharded::{LinkSettings, SubquerySource, create_route_builder};
 use crate::{Node, NodeConfig};
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,6 +38,14 @@ pub(super) struct HostedCopy {
     /// The collection with whose writes its indexes cannot keep up. It is empty if the backlog
     /// consists of many small ones.
     pub lagging_collection: Mutex<Option<String>>,
+    links: Arc<LinkSettings>,
+}
+
+impl HostedCopy {
+    /// Returns whether the copy lags behind this node's membership, or follows a fork.
+    pub fn lacks_membership(&self) -> bool {
+        self.shard.get_membership_version() < (self.links.get_membership_version)()
+    }
 }
 
 impl SubquerySource for HostedCopy {
@@ -47,7 +55,17 @@ impl SubquerySource for HostedCopy {
         identity: ClusterIdentity,
         timestamp: Timestamp,
     ) -> Result<Result<ReadView, ViewRefusal>> {
-        Ok(self.shard.open_view_at(target, identity, timestamp))
+        let opened = self.shard.open_view_at(target, identity, timestamp);
+        Ok(match opened.is_ok() && self.lacks_membership() {
+            true => Err(ViewRefusal::Behind {
+                watermark: Watermark::default(),
+            }),
+            false => opened,
+        })
+    }
+
+    fn get_membership_version(&self) -> u64 {
+        self.shard.get_membership_version()
     }
 
     fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
@@ -240,12 +258,13 @@ impl Hosting {
         join_all(assignments.iter().map(|entry| entry.copy.shard.shutdown())).await;
     }
 
-    /// Starts the copies that `map` assigns to this node, and deletes all others.
-    async fn apply_map(&self, map: &ShardMap) {
+    /// Starts the copies that `map` assigns to this node, and deletes all others. Unless `is_current`,
+    /// the map may be older than the node's directories, and than its last removal.
+    async fn apply_map(&self, map: &ShardMap, is_current: bool) {
         let directory_guard = self.directory_lock.lock().await;
         let node_id = &self.cluster.links.location.node_id;
         let own_node = map.find_node(node_id);
-        if let Some(node) = own_node {
+        if let Some(node) = own_node.filter(|_| is_current) {
             self.is_leaving.store(node.is_leaving, Ordering::Relaxed);
         }
         let active_layout = map.active.as_ref().map(|layout| layout.id);
@@ -271,8 +290,8 @@ impl Hosting {
             }
         }
         drop(directory_guard);
-        // A map without this node may only be older than its directories.
-        if own_node.is_some()
+        if is_current
+            && own_node.is_some()
             && let Err(error) = self.remove_unassigned_directories().await
         {
             tracing::warn!(%error, directory = ?self.directory, "cannot delete an old shard");
@@ -307,6 +326,7 @@ impl Hosting {
             shard,
             search_count: Counter::default(),
             lagging_collection: Mutex::default(),
+            links: Arc::clone(&self.cluster.links),
         })
     }
 
@@ -333,7 +353,9 @@ pub(super) async fn follow_map(node: Weak<IndexNode>, cluster: Arc<ClusterView>)
     let mut layout: Option<Arc<Layout>> = None;
     while let Some(node) = node.upgrade() {
         let membership = memberships.borrow_and_update().clone();
-        node.hosting.apply_map(&membership.map).await;
+        node.hosting
+            .apply_map(&membership.map, membership.is_current)
+            .await;
         let active_id = membership.map.active.as_ref().map(|active| active.id);
         layout.take_if(|layout| Some(layout.get_id()) != active_id);
         if let (Some(id), None) = (active_id, &layout) {

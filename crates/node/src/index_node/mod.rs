@@ -14,7 +14,7 @@ mod status;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tidegate_client::ClusterBinding;
@@ -60,12 +60,18 @@ impl IndexNode {
         config.forwarding.cluster =
             Some(ClusterBinding::from_seeds(&config.seed_urls, previous_id));
         config.forwarding.is_proxy = true;
-        let links = Arc::new(LinkSettings::new(&config));
+        let membership_version = Arc::<AtomicU64>::default();
+        let get_membership_version = {
+            let version = Arc::clone(&membership_version);
+            move || version.load(Ordering::Acquire)
+        };
+        let links = Arc::new(LinkSettings::new(&config, get_membership_version));
         let required_version = tidegate_log::RequiredVersion::open(&config.data_directory)?;
         let cluster = Arc::new(ClusterView::new(
             &config.seed_urls,
             Arc::clone(&links),
             required_version,
+            membership_version,
         ));
         let hosting = Arc::new(Hosting::new(&config, Arc::clone(&cluster))?);
         let source = SearchSource {

@@ -208,6 +208,8 @@ impl LogNode {
 
     /// Returns the term for the receipt of an answer from `view`.
     fn get_term(&self, view: &ReadView) -> Result<ClusterTerm> {
+        // The read may have waited for a thread since the gate admitted it.
+        self.replica.log.check_serving()?;
         let term = self.replica.log.get_read_term();
         term.ok_or_else(|| build_no_cluster_error(view.get_watermark()))
     }

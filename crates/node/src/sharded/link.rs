@@ -26,6 +26,8 @@ use crate::{Node, NodeConfig};
 pub(crate) struct LinkSettings {
     pub(crate) location: Location,
     options: ConnectionOptions,
+    /// Returns the highest membership version that the node knows.
+    pub(crate) get_membership_version: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Drives the connections that a thread of low priority creates.
     runtime: Handle,
     blocked_node_ids: ArcSwap<Vec<String>>,
@@ -34,8 +36,12 @@ pub(crate) struct LinkSettings {
 }
 
 impl LinkSettings {
-    pub(crate) fn new(config: &NodeConfig) -> Self {
+    pub(crate) fn new(
+        config: &NodeConfig,
+        get_membership_version: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
         Self {
+            get_membership_version: Box::new(get_membership_version),
             location: Location {
                 node_id: config.format_node_id(),
                 replica: config.member.replica,
@@ -155,8 +161,9 @@ impl Link for RemoteLink {
     fn call(
         &self,
         target: SubqueryTarget,
-        query: PartialQuery,
+        mut query: PartialQuery,
     ) -> BoxFuture<'static, Result<PartialResult>> {
+        query.min_membership_version = (self.settings.get_membership_version)();
         let query = Some(query);
         match target {
             SubqueryTarget::Shard(key) => self.send(ShardSearchRequest {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidegate_core::{ClusterIdentity, ClusterTerm, Error, Result, Timestamp, Watermark};
 use tidegate_index::{ReadTarget, ReadView, ViewRefusal};
-use tidegate_log::{ReplicatedLog, format_node_id};
+use tidegate_log::{LogInterval, ReplicatedLog, format_node_id};
 use tidegate_proto::{IndexNodeStatus, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::coordinator::RouteBuilder;
 use tidegate_shard::{
@@ -22,6 +22,8 @@ use crate::{LogNode, Node};
 
 /// Changes of the log's membership reach the routes within this time.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The same while the node lists no members.
+const STARTUP_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The services of a log node for index nodes.
 pub(crate) struct Sharding {
@@ -166,6 +168,19 @@ impl LogState for PublishedLog {
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         self.0.get_freshness_floor(max_staleness)
     }
+
+    fn get_interval(&self) -> LogInterval {
+        self.0.get_interval()
+    }
+
+    fn check_position(
+        &self,
+        epoch: u32,
+        interval: LogInterval,
+        timestamp: Timestamp,
+    ) -> Result<()> {
+        self.0.check_position(epoch, interval, timestamp)
+    }
 }
 
 /// Applies each shard map to `node`, until that is dropped.
@@ -181,9 +196,19 @@ pub(crate) async fn follow_map(node: Weak<LogNode>) {
     let mut route_builder = create_route_builder(get_node, settings);
     while let Some(node) = node.upgrade() {
         let map = maps.borrow_and_update().clone();
-        node.apply_map(&map, &mut route_builder);
+        let mut log_nodes = node.sharding.topology.list_log_nodes();
+        let mut interval = MEMBERSHIP_CHECK_INTERVAL;
+        if log_nodes.is_empty() {
+            interval = STARTUP_CHECK_INTERVAL;
+            log_nodes.push(tidegate_proto::LogNode {
+                replica: node.member.replica,
+                url: node.member.url.clone(),
+                zone: node.member.zone.clone(),
+            });
+        }
+        node.apply_map(&map, &log_nodes, &mut route_builder);
         drop(node);
-        if let Ok(Err(_)) = tokio::time::timeout(MEMBERSHIP_CHECK_INTERVAL, maps.changed()).await {
+        if let Ok(Err(_)) = tokio::time::timeout(interval, maps.changed()).await {
             return;
         }
     }
@@ -195,7 +220,12 @@ impl LogNode {
         &self.sharding.topology
     }
 
-    fn apply_map(&self, state: &MapState, route_builder: &mut RouteBuilder) {
+    fn apply_map(
+        &self,
+        state: &MapState,
+        log_nodes: &[tidegate_proto::LogNode],
+        route_builder: &mut RouteBuilder,
+    ) {
         let (publisher, replica) = (&self.sharding.publisher, &self.replica);
         if publisher.get().is_none() && !state.layouts.is_empty() {
             let (store, log) = (
@@ -210,10 +240,9 @@ impl LogNode {
         if let Some(publisher) = publisher.get() {
             publisher.set_layouts(state.layouts.clone());
         }
-        let log_nodes = self.sharding.topology.list_log_nodes();
         let routes = state.map.active.as_ref().and_then(|active| {
             let layout = Arc::clone(state.find_layout(active.id)?);
-            route_builder.build_routes(&state.map, layout, &log_nodes, None)
+            route_builder.build_routes(&state.map, layout, log_nodes, None)
         });
         let is_sharded = routes.is_some();
         self.reader.coordinator.set_routes(routes);
@@ -244,7 +273,11 @@ impl SubquerySource for LogNode {
 
     fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
         let applied = self.replica.log.get_read_term()?;
-        (applied.identity == identity).then_some(applied.term)
+        (applied.identity == identity && !self.replica.log.is_log_forked()).then_some(applied.term)
+    }
+
+    fn get_membership_version(&self) -> u64 {
+        self.replica.log.get_interval().membership_version
     }
 
     fn retain_history(&self, timestamp: Timestamp) {

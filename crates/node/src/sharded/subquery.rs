@@ -46,6 +46,9 @@ pub(crate) trait SubquerySource: Send + Sync {
     /// Returns the term for the token of a view that is open, unless the rows have left the history `identity`.
     fn find_term(&self, identity: ClusterIdentity) -> Option<u32>;
 
+    /// Returns the membership version of the log that the rows follow.
+    fn get_membership_version(&self) -> u64;
+
     /// Keeps `timestamp` for the subqueries that may follow.
     fn retain_history(&self, timestamp: Timestamp);
 
@@ -115,6 +118,11 @@ impl Subquery {
         select_target(&query.collection, needs_no_index, self.filter.is_some())
     }
 
+    /// Returns whether the rows lag behind the coordinator's membership, or are those of a fork.
+    fn lacks_membership(&self) -> bool {
+        self.source.get_membership_version() < self.query.min_membership_version
+    }
+
     /// The flag of an error tells whether waiting may help.
     fn open_view(&self) -> Result<ReadView, (Error, bool)> {
         let timestamp = Timestamp(self.query.watermark);
@@ -122,6 +130,11 @@ impl Subquery {
             .source
             .open_view_at(self.get_target(), self.get_identity(), timestamp);
         let opened = opened.map_err(|error| (error, false))?;
+        if opened.is_ok() && self.lacks_membership() {
+            let error = build_refusal("it lacks a change of the members", Watermark::default());
+            // A copy learns of the change with its next pull.
+            return Err((error, self.shard.is_some() && self.query.wait_ms > 0));
+        }
         opened.map_err(|refusal| {
             let error = match refusal {
                 // An index that is catching up serves nothing, whatever its watermark.
@@ -190,7 +203,7 @@ impl Subquery {
         let (identity, watermark) = (self.get_identity(), view.get_watermark());
         let Some(term) = self.source.find_term(identity) else {
             return Err(build_refusal(
-                "it is in another epoch",
+                "it is in another epoch, or has stopped serving",
                 Watermark::default(),
             ));
         };
@@ -262,7 +275,9 @@ impl Read for Subquery {
             identity: Some(self.get_identity()),
             shard: self.shard,
         };
-        let is_accepted = |watermark: Watermark| watermark.to_u64() == self.query.watermark;
+        let is_accepted = |watermark: Watermark| {
+            watermark.to_u64() == self.query.watermark && !self.lacks_membership()
+        };
         match views.get_or_open(origin, self.get_target(), is_accepted, || self.open_view()) {
             Ok(view) => Ok(Some(view)),
             Err((_, true)) => Ok(None),

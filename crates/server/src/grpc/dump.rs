@@ -47,10 +47,13 @@ pub(super) async fn serve_dump(service: Arc<Service>, caller: Caller, body: Body
     };
     let (sender, mut receiver) = mpsc::channel(QUEUED_MESSAGES);
     let outcome = tokio::spawn(async move {
+        let source = dump.get_source().clone();
         let outcome = service
             .shutdown
             .run_until_cancelled(send_messages(&service, &caller, dump, sender))
             .await;
+        // This comes first, because a divergent node shuts down for its rebuild.
+        source.check_sent_rows()?;
         outcome.unwrap_or_else(|| Err(create_stop_error()))
     });
     let trailers = outcome
@@ -93,6 +96,7 @@ async fn send_messages(
         };
         dump = rest;
         service.authenticator.verify_caller(caller, false).await?;
+        dump.get_source().check_sent_rows()?;
         sender
             .send_timeout(message, SEND_TIMEOUT)
             .await

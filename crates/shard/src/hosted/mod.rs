@@ -224,6 +224,15 @@ impl HostedShard {
         reader.as_ref()?.provenance.load().find_term(identity)
     }
 
+    /// Returns the membership version of the log that the copy follows, or 0.
+    pub fn get_membership_version(&self) -> u64 {
+        let reader = self.shared.reader.load();
+        let interval = reader
+            .as_ref()
+            .map(|reader| reader.provenance.load().interval);
+        interval.unwrap_or_default().membership_version
+    }
+
     /// Keeps `timestamp` available to [`open_view_at`](Self::open_view_at) for another history duration.
     pub fn retain_history(&self, timestamp: Timestamp) {
         if let Some(reader) = &*self.shared.reader.load() {

@@ -7,6 +7,7 @@ use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterIdentity, Timestamp, Watermark};
 use tidegate_index::{IndexEngine, ReadTarget, ReadView, ViewRefusal};
+use tidegate_log::LogInterval;
 use tidegate_store::{ChecksumHistory, Store, TableView};
 use tokio::sync::Notify;
 
@@ -25,9 +26,9 @@ pub(super) struct Provenance {
     pub key: ShardKey,
     /// Absent until the first response.
     pub identity: Option<ClusterIdentity>,
-    /// The highest term of the responses from `identity`.
+    /// The highest interval of the responses from `identity`.
     #[serde(skip)]
-    pub term: u32,
+    pub interval: LogInterval,
     /// The timestamp of the last snapshot. Below it, the store lacks versions and deletions.
     pub snapshot_timestamp: Timestamp,
     /// The first and the last timestamp at which the store was complete before that snapshot. It still
@@ -39,7 +40,7 @@ pub(super) struct Provenance {
 impl Provenance {
     /// Returns the term, if the copy is of the history `identity`.
     pub fn find_term(&self, identity: ClusterIdentity) -> Option<u32> {
-        (self.identity == Some(identity)).then_some(self.term)
+        (self.identity == Some(identity)).then_some(self.interval.term)
     }
 
     /// Returns the newest timestamp through `timestamp` at which the store is complete.

@@ -130,9 +130,14 @@ fn read_changes(
                 == (request.cluster_id, request.epoch, request.cursor)
             && (response.has_sketches || !request.needs_sketches)
     });
+    // Only a log node can decide whether another interval belongs to the same log.
+    let has_interval = queue.iter().any(|Received { response, .. }| {
+        (response.term, response.membership_version) == (request.term, request.membership_version)
+    });
     let newest = queue
         .back()
-        .filter(|_| can_serve)
+        .filter(|_| can_serve && has_interval)
+        .filter(|item| item.response.membership_version >= request.min_membership_version)
         .ok_or_else(|| build_refusal(request))?;
     if newest.response.timestamp < min_timestamp {
         return Ok(None);
@@ -236,6 +241,34 @@ mod tests {
             [None, None, Some(1), Some(0), Some(1)]
         );
         assert_eq!(list_relays(39)[39..], [Some(38), Some(37), Some(36)]);
+    }
+
+    #[test]
+    fn relays_nothing_between_a_fork_and_its_cluster() {
+        let relay = Relay::default();
+        let response = PullChangesResponse {
+            timestamp: 20,
+            term: 3,
+            membership_version: 5,
+            ..Default::default()
+        };
+        relay.record_response(10, &response);
+        for (term, membership_version, min_membership_version, expected) in [
+            (3, 5, 5, true),
+            (900, 5, 5, false),
+            (3, 1, 5, false),
+            (3, 5, 9, false),
+        ] {
+            let request = PullChangesRequest {
+                after_timestamp: 15,
+                term,
+                membership_version,
+                min_membership_version,
+                ..Default::default()
+            };
+            let result = read_changes(&relay.queue.borrow(), request, 16);
+            assert_eq!(result.is_ok(), expected, "{request:?}");
+        }
     }
 
     #[tokio::test]

@@ -50,9 +50,13 @@ impl ShardReader {
             cursor => self.snapshots.transfers.read_page(cursor).await?,
         };
         let provenance = self.provenance.load();
-        let identity = provenance.identity.ok_or_else(|| build_refusal(request))?;
+        let identity = provenance
+            .identity
+            .filter(|_| provenance.interval.membership_version >= request.min_membership_version)
+            .ok_or_else(|| build_refusal(request))?;
         (response.cluster_id, response.epoch) = (identity.cluster_id, identity.epoch);
-        response.term = provenance.term;
+        response.term = provenance.interval.term;
+        response.membership_version = provenance.interval.membership_version;
         Ok(response)
     }
 

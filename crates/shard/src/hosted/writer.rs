@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tidegate_core::limits::DEFAULT_MAX_STALENESS_MS;
 use tidegate_core::{ClusterIdentity, CollectionId, Result, Timestamp};
 use tidegate_index::IndexEngine;
+use tidegate_log::LogInterval;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_store::difference::read_records;
 use tidegate_store::{
@@ -86,7 +87,7 @@ impl ShardWriter {
                 let provenance = Provenance {
                     key: config.key,
                     identity: None,
-                    term: 0,
+                    interval: LogInterval::default(),
                     snapshot_timestamp: Timestamp::ZERO,
                     previous_range: None,
                 };
@@ -129,7 +130,7 @@ impl ShardWriter {
         let Provenance {
             key,
             identity,
-            term,
+            interval,
             snapshot_timestamp,
             ..
         } = **self.reader.provenance.load();
@@ -140,7 +141,9 @@ impl ShardWriter {
             shard: key.shard,
             cluster_id,
             epoch,
-            term,
+            term: interval.term,
+            membership_version: interval.membership_version,
+            min_membership_version: 0,
             after_timestamp: self.reader.store.get_applied_timestamp().0,
             snapshot_timestamp: snapshot_timestamp.0,
             cursor: self.cursor,
@@ -204,7 +207,11 @@ impl ShardWriter {
             cluster_id: response.cluster_id,
             epoch: response.epoch,
         };
-        self.update_provenance(identity, response.term, snapshot_timestamp);
+        let interval = LogInterval {
+            term: response.term,
+            membership_version: response.membership_version,
+        };
+        self.update_provenance(identity, interval, snapshot_timestamp);
         match response.has_sketches {
             true => self
                 .reader
@@ -239,7 +246,7 @@ impl ShardWriter {
     fn update_provenance(
         &self,
         identity: ClusterIdentity,
-        term: u32,
+        interval: LogInterval,
         snapshot_timestamp: Option<Timestamp>,
     ) {
         let old = **self.reader.provenance.load();
@@ -251,7 +258,10 @@ impl ShardWriter {
                 _ => old.previous_range,
             },
             identity: Some(identity),
-            term: term.max(old.find_term(identity).unwrap_or(0)),
+            interval: match old.identity == Some(identity) {
+                true => interval.max(old.interval),
+                false => interval,
+            },
             snapshot_timestamp: snapshot_timestamp.unwrap_or(old.snapshot_timestamp),
             ..old
         };
@@ -332,7 +342,7 @@ impl ShardWriter {
 
     fn encode_state(&self) -> Vec<u8> {
         let provenance = **self.reader.provenance.load();
-        postcard::to_stdvec(&(provenance, &self.overlap, provenance.term))
+        postcard::to_stdvec(&(provenance, &self.overlap, provenance.interval))
             .expect("the state is serializable")
     }
 
@@ -348,15 +358,21 @@ impl ShardWriter {
 }
 
 /// Inverts [`ShardWriter::encode_state`]. A checkpoint of release 0.1 has only the provenance,
-/// and one of releases 0.2 and 0.3 has no term.
+/// and one of releases 0.2 and 0.3 has no interval.
 fn decode_state(bytes: &[u8]) -> postcard::Result<(Provenance, OverlapChecksums)> {
     match postcard::take_from_bytes(bytes)? {
         (provenance, []) => Ok((provenance, OverlapChecksums::default())),
         (provenance, rest) => match postcard::take_from_bytes(rest)? {
             (overlap, []) => Ok((provenance, overlap)),
             (overlap, rest) => {
-                let term = postcard::from_bytes(rest)?;
-                Ok((Provenance { term, ..provenance }, overlap))
+                let interval = postcard::from_bytes(rest)?;
+                Ok((
+                    Provenance {
+                        interval,
+                        ..provenance
+                    },
+                    overlap,
+                ))
             }
         },
     }

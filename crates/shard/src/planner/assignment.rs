@@ -208,7 +208,7 @@ impl Round<'_> {
             && self.map.retired.is_none()
         {
             let megabytes = match is_active {
-                true => self.confirmed_copy_bytes >> 20,
+                true => (self.confirmed_copy_bytes + self.observation.empty_copy_bytes) >> 20,
                 false => self.estimate_copy_bytes(layout) >> 20,
             };
             self.set_activity(|| {
@@ -462,7 +462,7 @@ impl Round<'_> {
         let copy_count = u64::from(self.map.settings.copy_count.unwrap_or(1));
         let can_hold = |layout: &LayoutSummary| {
             let shard_count = u64::from(layout.shard_count);
-            let copy_bytes = (self.total_bytes / shard_count).max(1);
+            let copy_bytes = self.compute_copy_bytes(self.total_bytes, layout).max(1);
             let capacities = nodes
                 .iter()
                 .map(|node| shard_count.min(self.get_usable_bytes(node) / copy_bytes));
@@ -506,7 +506,12 @@ impl Round<'_> {
     }
 
     fn estimate_copy_bytes(&self, layout: &LayoutSummary) -> u64 {
-        self.select_total_bytes(layout) / u64::from(layout.shard_count)
+        self.compute_copy_bytes(self.select_total_bytes(layout), layout)
+    }
+
+    /// Returns the memory of one copy of `layout`, if the rows of all shards take `total_bytes`.
+    fn compute_copy_bytes(&self, total_bytes: u64, layout: &LayoutSummary) -> u64 {
+        total_bytes / u64::from(layout.shard_count) + self.observation.empty_copy_bytes
     }
 
     fn get_usable_bytes(&self, node: &IndexNode) -> u64 {
@@ -557,7 +562,7 @@ impl Round<'_> {
                 .copies
                 .iter()
                 .filter(|copy| copy.key.layout == layout.id);
-            copies.count() as u64 * (total_bytes / u64::from(layout.shard_count))
+            copies.count() as u64 * self.compute_copy_bytes(total_bytes, layout)
         });
         let free_bytes = self
             .get_usable_bytes(node)

@@ -85,6 +85,8 @@ pub(crate) struct Observation {
     /// By node id. It includes nodes that the map does not list yet.
     pub nodes: BTreeMap<String, NodeObservation>,
     pub collections: Vec<CollectionObservation>,
+    /// The memory of a copy without rows.
+    pub empty_copy_bytes: u64,
 }
 
 impl Observation {

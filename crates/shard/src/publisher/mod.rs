@@ -5,7 +5,7 @@
 //!                                          └─► pinned rows ─► snapshot pages ─► pull
 //! ```
 //!
-//! The content of a shard is a function of the log, and a pull names only a timestamp. So a copy
+//! The content of a shard is a function of the log, and a pull names only a position in it. So a copy
 //! can continue on any log node, and a log node keeps nothing for a copy that is up to date.
 
 mod assignment;
@@ -25,6 +25,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use rayon::ThreadPoolBuilder;
 use tidegate_core::{ClusterIdentity, ClusterTerm, Error, ErrorCode, Result, Timestamp};
+use tidegate_log::LogInterval;
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
 use tidegate_store::{Snapshot, Store};
 use tokio::sync::watch;
@@ -53,6 +54,21 @@ pub trait LogState: Send + Sync + 'static {
 
     /// Returns the lowest timestamp that is proven to be at most `max_staleness` old.
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp>;
+
+    /// Returns the interval of the applied rows. By default the log has none, as below cluster version 4.
+    fn get_interval(&self) -> LogInterval {
+        LogInterval::default()
+    }
+
+    /// Fails with `INVALID_TOKEN` if `timestamp` in `interval` is a position of another log of `epoch`.
+    fn check_position(
+        &self,
+        _epoch: u32,
+        _interval: LogInterval,
+        _timestamp: Timestamp,
+    ) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// Limits of a [`Publisher`]. The defaults suit production.
@@ -191,8 +207,8 @@ impl Publisher {
             None => {}
         }
         // An epoch may have begun meanwhile.
-        let ClusterTerm { identity, term } = self.check_history(&request)?;
-        response.term = term;
+        let (identity, interval) = self.check_history(&request)?;
+        (response.term, response.membership_version) = (interval.term, interval.membership_version);
         (response.cluster_id, response.epoch) = (identity.cluster_id, identity.epoch);
         let timestamp = self.shared.published.read().snapshot.get_timestamp();
         let floor = self.log.get_freshness_floor(MAX_STALENESS);
@@ -200,7 +216,19 @@ impl Publisher {
         Ok(response)
     }
 
-    fn check_history(&self, request: &PullChangesRequest) -> Result<ClusterTerm> {
+    fn check_history(
+        &self,
+        request: &PullChangesRequest,
+    ) -> Result<(ClusterIdentity, LogInterval)> {
+        // First, so that a fork makes no copy discard its rows.
+        let interval = self.log.get_interval();
+        if interval.membership_version < request.min_membership_version {
+            let message = format!(
+                "the log node has membership version {}, expected at least {}",
+                interval.membership_version, request.min_membership_version
+            );
+            return Err(Error::new(ErrorCode::NotReady, message));
+        }
         let timestamp = get_required_timestamp(request);
         if timestamp != Timestamp::ZERO {
             let identity = ClusterIdentity {
@@ -209,10 +237,19 @@ impl Publisher {
             };
             self.log
                 .check_token(identity.with_term(request.term), timestamp)?;
+            let copy_interval = LogInterval {
+                term: request.term,
+                membership_version: request.membership_version,
+            };
+            self.log
+                .check_position(request.epoch, copy_interval, timestamp)?;
         }
-        self.log
-            .get_read_term()
-            .ok_or_else(|| Error::new(ErrorCode::NotReady, "the node has not joined a cluster yet"))
+        let message = "the node has no cluster, does not serve, or is changing its term";
+        let read_term = self.log.get_read_term();
+        read_term
+            .filter(|read_term| read_term.term == interval.term)
+            .map(|read_term| (read_term.identity, interval))
+            .ok_or_else(|| Error::new(ErrorCode::NotReady, message))
     }
 
     async fn wait_for_changes(&self, request: &PullChangesRequest) -> Result<PullChangesResponse> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
 
-use super::state::COMMIT_TIMEOUT;
+use super::state::{COMMIT_TIMEOUT, create_lag_error};
 use super::{MapState, Topology};
 use crate::planner::Observation;
 use crate::{
@@ -103,29 +103,65 @@ impl Topology {
         .await
     }
 
+    /// Commits `change`. Every error except `OUTCOME_UNKNOWN` means that it is not applied and never
+    /// will be.
     async fn change_map(&self, change: impl Fn(&mut ShardMap) -> Result<()>) -> Result<()> {
         let deadline = Instant::now() + COMMIT_TIMEOUT;
-        while Instant::now() < deadline {
-            let state = self.get_map();
+        let apply_change = |state: &MapState| {
             let mut map = state.map.clone();
-            change(&mut map)?;
-            match self.shared.commit_map(&state, &map).await {
+            change(&mut map).map(|()| map)
+        };
+        while Instant::now() < deadline {
+            let serving = self.shared.log.check_serving();
+            serving.map_err(|error| Error::unavailable(error.message))?;
+            let mut state = self.get_map();
+            let map = match apply_change(&state) {
+                // Any other refusal depends on the map, which may be outdated.
+                Err(error) if error.code != ErrorCode::InvalidArgument => {
+                    state = self.shared.confirm_state(deadline).await?;
+                    apply_change(&state)?
+                }
+                result => result?,
+            };
+            let commit = || self.shared.commit_map(&state, &map);
+            match commit_with_retries(commit, deadline).await {
                 Err(error) if error.code == ErrorCode::FailedPrecondition => {
                     self.shared.wait_for_version(state.version + 1).await;
                 }
-                // The precondition keeps a copy that commits late from undoing a later change.
-                Err(error)
-                    if error.code.is_retryable() && Instant::now() + RETRY_DELAY < deadline =>
-                {
-                    tokio::time::sleep(RETRY_DELAY).await;
+                // A retry fails its precondition if an earlier attempt has committed.
+                Err(error) if error.code == ErrorCode::OutcomeUnknown => {
+                    let current = self.shared.confirm_state(deadline).await;
+                    return match current
+                        .is_ok_and(|current| current.version > state.version && current.map == map)
+                    {
+                        true => Ok(()),
+                        false => Err(error),
+                    };
                 }
                 result => return result,
             }
         }
-        Err(Error::unavailable(
-            "this node's shard map stayed behind the log's",
-        ))
+        Err(create_lag_error())
     }
+}
+
+/// Repeats `commit` of one conditional update until `deadline`. Its precondition lets at most one
+/// attempt apply. Once an attempt may have applied, the only error is its `OUTCOME_UNKNOWN`.
+async fn commit_with_retries<Commit: Future<Output = Result<()>>>(
+    commit: impl Fn() -> Commit,
+    deadline: Instant,
+) -> Result<()> {
+    let mut unknown_outcome = None;
+    while let Err(error) = commit().await {
+        if !error.code.is_retryable() || Instant::now() + RETRY_DELAY >= deadline {
+            return Err(unknown_outcome.unwrap_or(error));
+        }
+        if error.code == ErrorCode::OutcomeUnknown {
+            unknown_outcome = Some(error);
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    Ok(())
 }
 
 fn validate_count(name: &str, count: Option<u32>, max_count: u32) -> Result<()> {

@@ -9,13 +9,15 @@ use tidegate_scheduler::WorkClass;
 use tidegate_store::{TableView, has_external_vectors};
 use tokio::task::JoinSet;
 
-use super::{MapState, PlannerStatus, Shared};
+use super::{CONFIRMATION_TIMEOUT, MapState, PlannerStatus, Shared};
 use crate::planner::{CollectionObservation, LayoutRequest, Observation, Planner};
 use crate::{Layout, LayoutSummary, ShardMap};
 
 const DRIFT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A stored layout that no map names is kept this long, because a map may be about to.
 const UNUSED_LAYOUT_LIFETIME: Duration = Duration::from_secs(30);
+/// A copy has its own store, indexes and threads. With their stacks, that is about 27 MiB on two cores.
+const EMPTY_COPY_BYTES: u64 = 32 << 20;
 
 /// The state of one term of leadership.
 struct Term {
@@ -145,6 +147,7 @@ impl Term {
         let snapshot = shared.store.pin_latest();
         Observation {
             log_nodes: shared.log.list_members(),
+            empty_copy_bytes: EMPTY_COPY_BYTES,
             collections: snapshot.list_tables().map(observe_collection).collect(),
             ..shared.observe_nodes()
         }
@@ -234,8 +237,9 @@ async fn create_layout(shared: Arc<Shared>, mut request: LayoutRequest) -> Resul
 }
 
 async fn delete_unused_layout(shared: &Shared) -> Result<()> {
+    let state = shared.get_state();
     let unused = {
-        let (snapshot, state) = (shared.store.pin_latest(), shared.get_state());
+        let snapshot = shared.store.pin_latest();
         let map_entry = snapshot.get_metadata(ShardMap::METADATA_KEY);
         let is_map_current = map_entry.is_some_and(|entry| entry.timestamp.0 == state.version);
         snapshot.list_metadata().find_map(|(key, entry)| {
@@ -248,7 +252,13 @@ async fn delete_unused_layout(shared: &Shared) -> Result<()> {
                 .then(|| (key.to_owned(), entry.timestamp))
         })
     };
-    if let Some((key, timestamp)) = unused {
+    // A new leader may have yet to apply a map that names the layout.
+    if let Some((key, timestamp)) = unused
+        && let confirmed = shared
+            .confirm_state(Instant::now() + CONFIRMATION_TIMEOUT)
+            .await?
+        && confirmed.version == state.version
+    {
         shared.commit_metadata(&key, timestamp, None).await?;
     }
     Ok(())

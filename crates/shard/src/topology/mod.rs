@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tidegate_log::{ReplicaId, ReplicatedLog};
 use tidegate_proto::{
     Confirmation, EpochStart, ExchangeReportsRequest, ExchangeReportsResponse, GetLayoutRequest,
@@ -132,6 +132,7 @@ impl Topology {
             let message = "the log node has not joined a cluster yet";
             return Err(Error::new(ErrorCode::NotReady, message));
         };
+        log.check_serving()?;
         let mut expected_checksums = Vec::new();
         let mut has_shared_backlog = false;
         if let Some(report) = request.report {
@@ -153,9 +154,13 @@ impl Topology {
         } else {
             log.get_newest_confirmation()
         };
+        // Everything else that the answer has is at least as new.
+        let applied_timestamp = store.get_applied_timestamp();
+        self.check_caught_up(applied_timestamp)?;
         // Read after the confirmation, so that its epoch is among them.
         let epoch_starts = log.list_epoch_starts();
-        let state = self.get_map();
+        let membership_version = log.get_interval().membership_version;
+        let state = self.shared.refresh_state();
         let is_map_known = state.version == request.map_version;
         let now = tidegate_log::host::read_boot_time();
         let position = log.get_arrival_clock().locate_time(now, now);
@@ -186,7 +191,8 @@ impl Topology {
             expected_checksums,
             has_shared_backlog,
             leader_replica: log.get_leader(),
-            applied_timestamp: store.get_applied_timestamp().0,
+            applied_timestamp: applied_timestamp.0,
+            membership_version,
             is_cut_off: log.is_cut_off(),
             cluster_version: log.get_cluster_version().to_number(),
             max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
@@ -195,8 +201,23 @@ impl Topology {
         })
     }
 
+    /// Returns `NOT_READY` unless the node serves, and `applied_timestamp` covers a confirmation since its
+    /// start. Before that, its members and its map can be of any age.
+    fn check_caught_up(&self, applied_timestamp: Timestamp) -> Result<()> {
+        let log = &self.shared.log;
+        log.check_serving()?;
+        match log.get_freshness_floor(Duration::MAX) {
+            Some(floor) if applied_timestamp >= floor => Ok(()),
+            _ => Err(Error::new(
+                ErrorCode::NotReady,
+                "the log node has not caught up with a leader",
+            )),
+        }
+    }
+
     /// Returns an encoded layout.
     pub fn get_layout(&self, request: &GetLayoutRequest) -> Result<GetLayoutResponse> {
+        self.shared.log.check_serving()?;
         let snapshot = self.shared.store.pin_latest();
         let Some(entry) = snapshot.get_metadata(&Layout::format_metadata_key(request.layout))
         else {

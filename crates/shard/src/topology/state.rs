@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidegate_core::command::{MetadataUpdate, Operation};
-use tidegate_core::{Command, Result, Timestamp};
+use tidegate_core::{Command, Error, Result, Timestamp};
 use tidegate_store::{Snapshot, exit_on_uninterpretable_entry};
 use tokio::sync::watch;
 
@@ -12,6 +12,7 @@ use super::Shared;
 use crate::{Layout, LayoutId, ShardMap};
 
 pub(super) const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One version of the shard map.
 #[derive(Debug, Default)]
@@ -64,15 +65,40 @@ impl MapState {
     }
 }
 
+pub(super) fn create_lag_error() -> Error {
+    Error::unavailable("this node's shard map stayed behind the log's")
+}
+
 pub(super) async fn follow_map(shared: Arc<Shared>, mut metadata_changes: watch::Receiver<()>) {
     while metadata_changes.changed().await.is_ok() {
-        if let Some(state) = shared.get_state().load_newer(&shared.store.pin_latest()) {
-            shared.state.send_replace(Arc::new(state));
-        }
+        shared.refresh_state();
     }
 }
 
 impl Shared {
+    /// Returns a map that is at least as new as the store was at the call.
+    pub(super) fn refresh_state(&self) -> Arc<MapState> {
+        self.state.send_if_modified(|state| {
+            let newer = state.load_newer(&self.store.pin_latest());
+            newer.map(|newer| *state = Arc::new(newer)).is_some()
+        });
+        self.get_state()
+    }
+
+    /// Returns a map that has every change that was committed before the call, or `UNAVAILABLE` at
+    /// `deadline`.
+    pub(super) async fn confirm_state(&self, deadline: Instant) -> Result<Arc<MapState>> {
+        let confirmed = self.log.confirm_commit_timestamp(deadline).await;
+        let timestamp = confirmed.map_err(|error| Error::unavailable(error.message))?;
+        while self.store.get_applied_timestamp() < timestamp || !self.store.is_complete() {
+            if Instant::now() >= deadline {
+                return Err(create_lag_error());
+            }
+            tokio::time::sleep(APPLY_POLL_INTERVAL).await;
+        }
+        Ok(self.refresh_state())
+    }
+
     /// Sets or, without a `value`, deletes the entry `key` if it is still at `expected_timestamp`.
     pub(super) async fn commit_metadata(
         &self,

@@ -73,6 +73,9 @@ struct ResumeState {
     /// By collection id: the backup or its base has every live row through this timestamp.
     saved_timestamps: BTreeMap<u64, u64>,
     summary: FileSummary,
+    /// Whether a node has reported that the rows it sent may be wrong.
+    #[serde(default)]
+    has_suspect_rows: bool,
     /// Only for S3.
     upload_id: String,
     part_ids: Vec<String>,
@@ -174,6 +177,7 @@ impl BackupWriter {
         DumpRequest {
             base_timestamps: self.state.saved_timestamps.clone().into_iter().collect(),
             include_listing: self.state.history.is_some(),
+            refuse_disputed: true,
             ..DumpRequest::default()
         }
     }
@@ -239,6 +243,12 @@ impl BackupWriter {
 fn is_retryable(error: &anyhow::Error) -> bool {
     let error = error.downcast_ref::<tidegate_core::Error>();
     error.is_some_and(|error| error.code.is_retryable())
+}
+
+/// Returns whether the node has ended its dump because the rows that it sent may be wrong.
+fn reports_suspect_rows(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<tidegate_core::Error>();
+    error.is_some_and(|error| error.code == tidegate_core::ErrorCode::FailedPrecondition)
 }
 
 /// Opens a dump on any member, waiting up to [`RECONNECT_TIMEOUT`] for one.
@@ -329,6 +339,10 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     ) = open_target(&args)?;
     if let Some(earlier) = earlier_state {
         ensure!(
+            !earlier.has_suspect_rows,
+            "the unfinished backup has rows that may be wrong; delete {name}.resume to start again"
+        );
+        ensure!(
             earlier.base_id == state.base_id,
             "the unfinished backup has another --base; delete {name}.resume to start again"
         );
@@ -348,7 +362,12 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         chunk,
         written_row_count: 0,
     };
-    let header = writer.write_segments(&cluster, &reporter)?;
+    let result = writer.write_segments(&cluster, &reporter);
+    if result.as_ref().is_err_and(reports_suspect_rows) {
+        writer.state.has_suspect_rows = true;
+        writer.sink.save_state(&mut writer.state)?;
+    }
+    let header = result?;
     let (row_count, error_context) = (writer.written_row_count, writer.error_context.clone());
     let size_bytes = writer.commit().context(error_context)?;
     reporter.print_summary(format_args!(

@@ -93,6 +93,7 @@ impl<R: SearchOperation> ClientSearch<R> {
             *minimum = answer.watermark.0.next();
             return Ok(None);
         }
+        node.replica.log.check_serving()?;
         // Rows of a later epoch must not be mixed with the shards' hits.
         let view = view
             .ok()

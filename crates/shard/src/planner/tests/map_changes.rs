@@ -96,6 +96,18 @@ fn a_node_that_uses_more_memory_than_estimated_gets_no_second_layout() {
 }
 
 #[test]
+fn a_layout_whose_empty_copies_do_not_fit_leaves_the_active_one() {
+    let mut cluster = start_cluster(1, 2, 2, 1 << 20);
+    cluster.observation.empty_copy_bytes = GIB / 32;
+    cluster.map.settings.shard_count = Some(1024);
+    cluster.run_for(60);
+    let node_sizes = cluster.list_node_sizes();
+    assert!(node_sizes.iter().all(|&size| size <= 96), "{node_sizes:?}");
+    assert_eq!(cluster.count_copies(0), [1, 1]);
+    assert!(cluster.activity.unwrap().contains("32 MiB free"));
+}
+
+#[test]
 fn at_most_half_of_the_replicas_drop_the_active_layout() {
     let mut cluster = start_cluster(4, 8, 2, 5 * GIB);
     cluster.map.settings.shard_count = Some(3);
