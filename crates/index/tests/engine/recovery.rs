@@ -233,7 +233,7 @@ fn check_skipped_rebuild(transfer_state: fn(&mut Fixture, &mut Fixture)) {
     source.apply(Operation::SetMetadata(MetadataUpdate {
         key: ClusterVersion::METADATA_KEY,
         expected_timestamp: Timestamp::ZERO,
-        value: Some(&ClusterVersion::V3.to_number().to_le_bytes()),
+        value: Some(&ClusterVersion::V4.to_number().to_le_bytes()),
     }));
     source.apply(Operation::SetIndexKind(Some(kind)));
     transfer_state(&mut Fixture::open(source.close()), &mut follower);
