@@ -30,3 +30,12 @@ images, the backlog's discards, the pins and the cancellation of reads found no 
 
 In a stress test, each write permuted whole attribute objects among the rows, so that each of 6,000 random filters has a constant count. All 207,066 counts
 were right, through 98 loads of images and 22 row differences, with and without shards. So were 10,471 counts of a sharded debug build under the faults of the record.
+
+**A third examination** found no cause either. A count is too high only if a slot is in a stale posting, is not in the copied tail, and has the column byte of an earlier row.
+Reading the positions of loaded, built and streamed rows, the erasure of image parts, the release of slots, the vacancies and the order of a lifetime's stores found no way to that state.
+A replaced index cannot have supplied the image: an attribute index is replaced only when its dictionary is full, and is then not saved.
+
+A seeded test in one process compared counts of that filter with a model, from two threads on overloaded cores. It deleted by id and by filter, paused and delayed the indexer, purged,
+and varied the history and the size of merges. All 754,793 counts were right, through 166 restarts and 380 row differences.
+
+**Test.** `tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of that workload on a node. It has never failed.
