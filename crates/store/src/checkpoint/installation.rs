@@ -10,15 +10,59 @@ use std::{fs, io};
 
 use super::directory::find_manifest;
 use super::load::{LoadProgress, load_checkpoint};
-use super::manifest::{FileId, Manifest};
+use super::manifest::{FileId, FileKind, Manifest};
 use super::save::SavedState;
 use crate::Checksum;
 use crate::damage::verify_records;
-use crate::file::sync_directory;
+use crate::file::{TEMPORARY_SUFFIX, add_path, create_directory, sync_directory};
 use crate::state::State;
 
 /// Holds the path of the staged files, relative to the parent of the store's directory.
 const MARKER_FILE_NAME: &str = "installing";
+
+/// Holds the copy of staged files that are on another file system.
+const COPY_DIRECTORY_NAME: &str = "staging";
+
+/// The copy of staged files in a store's directory. Dropping it removes the copy.
+pub(super) struct StagingCopy(PathBuf);
+
+impl StagingCopy {
+    pub fn new(directory: &Path) -> Self {
+        Self(directory.join(COPY_DIRECTORY_NAME))
+    }
+
+    /// Returns `source` if its files can be moved into the store's directory, and else a copy of it.
+    /// The copy precedes the load, because a loaded state keeps its record files open.
+    pub fn prepare_source<'a>(&'a self, source: &'a Path) -> io::Result<&'a Path> {
+        let manifest_name = find_manifest(source)?.get_name(FileKind::Manifest);
+        let link = self
+            .0
+            .with_file_name(format!("{manifest_name}{TEMPORARY_SUFFIX}"));
+        // Two mounts of one device have equal device numbers, and still refuse a rename.
+        match fs::hard_link(source.join(manifest_name), &link) {
+            Ok(()) => return fs::remove_file(link).map(|()| source),
+            Err(error) if error.kind() != io::ErrorKind::CrossesDevices => return Ok(source),
+            Err(_) => create_directory(&self.0)?,
+        }
+        for entry in fs::read_dir(source)? {
+            let entry = entry?;
+            let path = self.0.join(entry.file_name());
+            fs::copy(entry.path(), &path).map_err(add_path(&path))?;
+        }
+        Ok(&self.0)
+    }
+}
+
+impl Drop for StagingCopy {
+    fn drop(&mut self) {
+        match fs::remove_dir_all(&self.0) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(%error, directory = ?self.0, "cannot remove the copy of a checkpoint");
+            }
+            _ => {}
+        }
+    }
+}
 
 /// A verified checkpoint whose files are still in the staging directory.
 pub(super) struct StagedCheckpoint {

@@ -42,7 +42,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use directory::CheckpointDirectory;
 use erasure::finish_erasure;
-use installation::StagedCheckpoint;
+use installation::{StagedCheckpoint, StagingCopy};
 pub use load::LoadProgress;
 use load::load_checkpoint;
 use manifest::{FileKind, Manifest};
@@ -327,6 +327,8 @@ impl Checkpointer {
             (state, saved_state) = load_checkpoint(path, &manifest, progress)?;
             directory.publish(&directory.describe(id, &manifest)?);
         }
+        // An interrupted installation may have left a copy.
+        drop(StagingCopy::new(path));
         check_marker(path, &state)?;
         directory.remove_obsolete_files();
         state.requests.lock().enable_checkpoints();
@@ -473,6 +475,8 @@ impl Checkpointer {
         source: &Path,
         verify_rows: impl FnOnce(&[u8], Checksum) -> std::io::Result<()>,
     ) -> Result<(Arc<Checkpoint>, State), StoreError> {
+        let copy = StagingCopy::new(&self.path);
+        let source = copy.prepare_source(source)?;
         let StagedCheckpoint {
             id,
             manifest,

@@ -8,6 +8,8 @@ mod commands;
 mod concurrency;
 mod damage;
 mod difference;
+#[cfg(target_os = "linux")]
+mod file_systems;
 mod float16;
 mod model;
 mod purge;
