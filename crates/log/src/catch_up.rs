@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
-use tidegate_core::ClusterVersion;
+use tidegate_core::{ClusterVersion, Timestamp};
 use tokio::time::Instant;
 
 use crate::config::{Member, ReplicaId, format_node_id};
@@ -20,7 +20,8 @@ use crate::context::Context;
 use crate::raft_types::{AppendRequest, LogId, Vote};
 use crate::state_machine::SnapshotData;
 use crate::transfer::{
-    DownloadDirectory, DownloadRetries, Receiver, download_checkpoint, remove_download,
+    DownloadDirectory, DownloadRetries, Receiver, download_checkpoint, install_snapshot,
+    remove_download,
 };
 use crate::transport::{Lane, Peer, PeerError, Request, RequestError, Response};
 use crate::wal::MAX_READ_BYTES;
@@ -217,13 +218,15 @@ async fn transfer_state(
     receiver: &mut Receiver,
     retries: &mut DownloadRetries,
 ) -> io::Result<Option<LogId>> {
-    let ((offer_vote, state), data) = if context.required_version.get() >= ClusterVersion::V4 {
+    let ((offer_vote, state, base), data) = if context.required_version.get() >= ClusterVersion::V4
+    {
         let fetch = receiver.fetch_difference(context, consensus, source);
         (Box::pin(fetch).await?, SnapshotData::Difference)
     } else {
         let download = download_checkpoint(context, source, consensus.get_committed(), retries);
+        let (vote, state) = download.await?;
         (
-            download.await?,
+            (vote, state, Timestamp::ZERO),
             SnapshotData::Files(context.get_download_directory()),
         )
     };
@@ -237,13 +240,7 @@ async fn transfer_state(
         .check_checkpoint(context, vote, log_id, &state.epoch_starts)
         .await
         .map_err(io::Error::other)?;
-    let response = consensus
-        .raft
-        .install_full_snapshot(vote, state.into_snapshot(data))
-        .await;
-    if response.map_err(io::Error::other)?.vote != vote {
-        return Err(io::Error::other("the leader changed during the download"));
-    }
+    install_snapshot(context, consensus, vote, state.into_snapshot(data), base).await?;
     tracing::info!(
         source = format_node_id(source.replica),
         "installed a checkpoint"

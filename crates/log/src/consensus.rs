@@ -14,7 +14,7 @@ use openraft::errors::RaftError;
 use openraft::raft::AppendError;
 use parking_lot::Mutex;
 use tidegate_core::Timestamp;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, RwLock, watch};
 
 use crate::branch::list_log_epochs;
 use crate::catch_up::CatchUpTarget;
@@ -129,6 +129,8 @@ pub(crate) struct Consensus {
     pub(crate) has_stored_fence: watch::Sender<bool>,
     pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
     pub(crate) restart_requested: Notify,
+    /// Shared by the appends in Raft. While it is held exclusively, a follower commits nothing.
+    pub(crate) append_lock: RwLock<()>,
     pub(crate) lease: Duration,
 }
 
@@ -181,6 +183,7 @@ impl Consensus {
             has_stored_fence,
             catch_up_target: watch::Sender::new(None),
             restart_requested: Notify::new(),
+            append_lock: RwLock::new(()),
             lease,
         })
     }
@@ -263,8 +266,10 @@ impl Consensus {
         }
         let has_entries = !request.entries.is_empty();
         let decision = self.rejoin.lock().check_append(request.vote.leader_id.term);
-        let result = match decision {
-            Ok(()) => self.raft.append_entries(request).await,
+        // A wait for the lock could reorder pipelined appends.
+        let lock_append = |()| self.append_lock.try_read().map_err(|_| Refusal::Recovering);
+        let result = match decision.and_then(lock_append) {
+            Ok(_append_guard) => self.raft.append_entries(request).await,
             Err(Refusal::Fenced { term }) => {
                 return Ok(Response::HigherVote(Vote::new(term, context.get_replica())));
             }

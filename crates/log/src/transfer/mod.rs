@@ -9,6 +9,7 @@
 //!
 //! See `journal/decisions/rows/state-transfer.md`.
 
+mod base;
 mod fetcher;
 mod files;
 mod installation;
@@ -24,6 +25,7 @@ use std::{fs, io};
 use tidegate_scheduler::WorkClass;
 use tokio::time::sleep;
 
+pub(crate) use self::base::install_snapshot;
 pub(crate) use self::files::{
     CheckpointLeases, CheckpointOffer, ChunkRequest, DownloadDirectory, DownloadRetries,
     download_checkpoint, offer_checkpoint, read_chunk,

@@ -103,13 +103,13 @@ impl Receiver {
     }
 
     /// Completes the spool for a state of `source` that is newer than this node's. Returns that
-    /// state, with the vote under which it may be installed.
+    /// state, with the vote under which it may be installed and the base of the spool.
     pub(crate) async fn fetch_difference(
         &mut self,
         context: &Arc<Context>,
         consensus: &Consensus,
         source: &Member,
-    ) -> io::Result<(Vote, AppliedState)> {
+    ) -> io::Result<(Vote, AppliedState, Timestamp)> {
         let peer = Peer::from_member(context, source);
         loop {
             let offer = self
@@ -124,7 +124,7 @@ impl Receiver {
                 *self = Self::default();
             }
             match result {
-                Ok(Some(state)) => return Ok((offer.vote, state)),
+                Ok(Some((state, base))) => return Ok((offer.vote, state, base)),
                 Ok(None) => self.has_divergent_base = true,
                 Err(error) if tidegate_store::file::is_out_of_space(&error) => {
                     // Each attempt makes the source list its rows, and delays its purge.
@@ -173,14 +173,15 @@ impl Receiver {
         Ok(offer)
     }
 
-    /// Returns the state of `offer` once the spool is complete, or `None` if the base has diverged.
+    /// Returns the state of `offer` and its base once the spool is complete, or `None` if the base has
+    /// diverged.
     async fn fill_spool(
         &mut self,
         context: &Arc<Context>,
         consensus: &Consensus,
         source: &Member,
         offer: Offer,
-    ) -> io::Result<Option<AppliedState>> {
+    ) -> io::Result<Option<(AppliedState, Timestamp)>> {
         if self.spool.is_none() {
             self.spool = Some(self.open_spool(context, source, offer).await?);
         }
@@ -207,14 +208,7 @@ impl Receiver {
         let store = context.store.clone();
         self.update_spool(move |spool| spool.write_plan(&store))
             .await?;
-        // Entries that this node already held can commit after it has chosen the base. Raft would
-        // treat the refused installation as a storage failure.
-        let applied = context.store.get_applied_timestamp();
-        if base != Timestamp::ZERO && base != applied {
-            let message = format!("the node has advanced from base {base} to timestamp {applied}");
-            return Err(io::Error::other(message));
-        }
-        Ok(Some(state))
+        Ok(Some((state, base)))
     }
 
     /// Opens the spool of `offer`, after fetching its header unless the disk has that.
