@@ -3,6 +3,7 @@
 mod local;
 mod plan;
 mod readiness;
+mod seeds;
 mod up;
 
 use std::time::Duration;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidegate_store::file::sync_directory;
 
+use super::seeds::has_founded_seed;
 use super::{LocalCluster, NodePlanner};
 use crate::admin_client::AdminClient;
 use crate::process::{StopSignals, ignore_hangup_signals, lock_directory};
@@ -41,7 +42,7 @@ pub struct UpArgs {
     /// Port of the first node; the others follow
     #[arg(long, default_value_t = 7420, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// URLs of further members, present or future, to add to the seeds of every node
+    /// URLs of further members, present or future, to add to the seeds of every node. A new directory waits for them
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     seeds: Vec<String>,
     #[command(flatten, next_help_heading = "Settings of every node")]
@@ -104,7 +105,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
 
     let directory = path::absolute(&args.data_dir)?;
     let _lock = lock_directory(&directory).await?;
-    let is_new = !check_existing_layout(&directory, &layout)?;
+    let has_layout = check_existing_layout(&directory, &layout)?;
     let planner = NodePlanner {
         directory: &directory,
         scheme: &layout.scheme,
@@ -135,6 +136,10 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
             "starting {node_count} nodes; logs are in {directory:?}"
         ));
         let credentials = settings.get_admin_credentials();
+        // The nodes rejoin a cluster that a seed belongs to, as after the loss of their own directories.
+        let mut other_seed_urls = args.seeds.clone();
+        other_seed_urls.retain(|url| !cluster.get_urls().contains(url));
+        let is_new = !has_layout && !has_founded_seed(&other_seed_urls, &credentials).await?;
         let ready_urls = cluster.start(is_new, &credentials).await?;
         if is_new && layout.copies.is_some() {
             let client = AdminClient::new(&cluster.nodes[0].url, &credentials)?;

@@ -116,14 +116,54 @@ async fn cluster_restarts_without_a_member_that_does_not_vote() {
     let port = find_free_ports(2);
     let address = format!("127.0.0.1:{}", port + 1);
     let arguments = format!("cluster up --replicas 1 --base-port {port}");
+    // The founding waits for the answer of the seed.
+    let serve =
+        format!("serve --data-dir seed --replica 9 --listen {address} --seeds http://{address}");
+    let seed = Process::spawn(create_command(&serve).current_dir(&directory));
     let mut command = create_command(&format!("{arguments} --seeds http://{address}"));
     let (process, nodes) = start_cluster(&mut command, directory.path());
+    drop(seed);
     let url = nodes[0]["url"].as_str().unwrap();
     let token = save_note(&connect(url, Default::default()).await).await;
     add_stopped_learner(directory.path(), url, &address, 1).await;
     drop(process);
     let _cluster = start_cluster(&mut create_command(&arguments), directory.path());
     assert_note_is_found(url, "r0", &token).await;
+}
+
+#[tokio::test]
+async fn an_emptied_directory_waits_for_its_seeds_and_rejoins_their_cluster() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let port = find_free_ports(3);
+    let mut command = create_command(&format!("cluster up --base-port {port}"));
+    let (process, nodes) = start_cluster(&mut command, directories[0].path());
+    let urls = [0, 1, 2].map(|index| nodes[index]["url"].as_str().unwrap());
+    let token = save_note(&connect(urls[0], Default::default()).await).await;
+    drop(process);
+
+    let seeds = urls[1..].join(",");
+    let arguments = format!("cluster up --replicas 1 --base-port {port} --seeds {seeds}");
+    let [output_path, cluster_path] =
+        ["output", "cluster.json"].map(|name| directories[1].path().join(name));
+    let _process = Process::spawn_with_output(
+        create_command(&arguments)
+            .arg("--data-dir")
+            .arg(directories[1].path()),
+        fs::File::create(&output_path).unwrap(),
+    );
+    wait_until(|| {
+        assert!(!cluster_path.exists(), "the command has founded a cluster");
+        fs::read_to_string(&output_path)
+            .unwrap()
+            .contains("waiting for the seeds")
+    });
+    let _peers = [1, 2].map(|index| {
+        let command: Vec<String> = serde_json::from_value(nodes[index]["command"].clone()).unwrap();
+        Process::spawn(std::process::Command::new(&command[0]).args(&command[1..]))
+    });
+    wait_until(|| cluster_path.exists());
+    wait_until_ready(urls[0]);
+    assert_note_is_found(urls[0], "r0", &token).await;
 }
 
 #[test]
