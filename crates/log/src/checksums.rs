@@ -8,7 +8,7 @@
 //! of admitted voters with equal rows. Without a majority for either side, a difference is a *dispute*.
 //!
 //! A replica with a dispute, or with the marker `divergent`, `load-mismatch` or `uncompared`, is not
-//! the source of a state transfer. A membership change that would leave only divergent voters is refused.
+//! the source of a state transfer. A membership change needs a remaining voter that reports intact rows.
 
 mod markers;
 mod migration;
@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
@@ -37,6 +38,9 @@ use crate::transport::{PeerError, Request, RequestError, Response};
 use crate::{ReplicatedLog, admin, leadership};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a membership change waits for a voter to report intact rows. A new one is admitted first.
+const INTACT_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const INTACT_REPORT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Replicas that are more seconds apart than this are not compared.
 const REPORTED_SAMPLE_COUNT: usize = 16;
 
@@ -302,7 +306,7 @@ pub(crate) fn is_log_needed_for_dispute(context: &Context, first_index: u64) -> 
     })
 }
 
-/// Refuses a change of membership to `voters` if all of them are divergent.
+/// Refuses a change of membership to `voters` unless one of them reports intact rows.
 pub(crate) async fn check_remaining_voters(
     context: &Arc<Context>,
     voters: &BTreeSet<ReplicaId>,
@@ -310,19 +314,24 @@ pub(crate) async fn check_remaining_voters(
     if voters.contains(&context.get_replica()) && !context.checksums.is_divergent() {
         return Ok(());
     }
-    for &replica in voters
-        .iter()
-        .filter(|&&voter| voter != context.get_replica())
-    {
-        let Some(peer) = context.get_peer(replica) else {
-            return Ok(());
-        };
-        if !is_divergence_reported(&peer.call_control(Request::FetchChecksums).await) {
-            return Ok(());
+    let poll_voter = async |replica| {
+        loop {
+            match call_peer(context, replica, Request::FetchChecksums).await {
+                Some(result) if is_divergence_reported(&result) => return false,
+                Some(Ok(Response::Checksums { .. })) => return true,
+                _ => tokio::time::sleep(INTACT_REPORT_POLL_INTERVAL).await,
+            }
         }
+    };
+    let peers = voters.iter().copied();
+    let peers = peers.filter(|&voter| voter != context.get_replica());
+    let has_intact_voter =
+        FuturesUnordered::from_iter(peers.map(poll_voter)).any(std::future::ready);
+    if tokio::time::timeout(INTACT_REPORT_TIMEOUT, has_intact_voter).await == Ok(true) {
+        return Ok(());
     }
     Err(admin::make_precondition_error(format!(
-        "the change would leave {} voters, all of them divergent: no intact rows would remain",
+        "the change would leave {} voters, all of them divergent or silent: no intact rows would remain",
         voters.len()
     )))
 }

@@ -305,6 +305,22 @@ async fn a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused() {
 }
 
 #[tokio::test]
+async fn a_removal_that_leaves_only_divergent_and_stopped_voters_is_refused() {
+    let cluster = Cluster::start(4, |_| {}).await;
+    let nodes = &cluster.nodes;
+    nodes[0].upsert(ROW_ID).await;
+    cluster.wait_until_converged().await;
+    for damaged in &nodes[1..3] {
+        restart_without_row(damaged).await;
+        wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
+    }
+    nodes[3].stop();
+    let log = nodes[0].get_log();
+    let error = repeat_change(|| log.remove_member(0)).await.unwrap_err();
+    assert!(error.to_string().contains("divergent or silent"), "{error}");
+}
+
+#[tokio::test]
 async fn a_disputed_replica_sends_no_checkpoint_while_its_mismatched_peer_is_stopped() {
     let cluster = start_cluster().await;
     let [intact, damaged, lagging] = create_dispute(&cluster, delete_stored_row_and_checksum).await;
