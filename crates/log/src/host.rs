@@ -102,5 +102,11 @@ fn configure_socket(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
     stream.set_nodelay(true)?;
     tidegate_core::congestion::select_cubic(&stream);
     rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+    #[cfg(target_os = "linux")]
+    {
+        /// Closes a connection that delivers nothing. A slow link keeps acknowledging bytes.
+        const UNACKNOWLEDGED_DATA_TIMEOUT_MS: u32 = 8000;
+        rustix::net::sockopt::set_tcp_user_timeout(&stream, UNACKNOWLEDGED_DATA_TIMEOUT_MS)?;
+    }
     Ok(Box::new(MovableStream::new(stream)))
 }

@@ -1,13 +1,13 @@
-//! Hands leadership to another replica: at shutdown, and when this leader is slow, is low on space or
-//! has a stalled disk.
+//! Hands leadership to another replica: at shutdown, and when this leader is slow, is low on space,
+//! has a stalled disk or cannot deliver its entries.
 //!
 //! See `journal/decisions/log/slow-leader.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, LogIdOptionExt};
 use tidegate_core::Timestamp;
 
 use crate::config::{ReplicaId, format_node_id};
@@ -15,6 +15,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::health::{NodeHealth, get_sustained_health, is_only_local_disk_stalled};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
+use crate::raft_types::LogId;
 use crate::status::PeerReport;
 use crate::view::is_quorum;
 
@@ -30,6 +31,10 @@ const MAX_LAPSE_COUNT: u32 = 6;
 /// The consecutive checks without pings from a quorum at which a leader resigns. A follower pings
 /// twice a second.
 const MAX_UNREACHABLE_CHECK_COUNT: u32 = 12;
+/// The consecutive checks without a commit at which a leader whose replication fails resigns.
+const MAX_UNCOMMITTED_CHECK_COUNT: u32 = 12;
+/// For this many leases, such a leader then leaves the election to the others.
+const ELECTION_HOLD_OFF_LEASE_COUNT: u32 = 4;
 /// How long a handover waits for the batches in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -124,7 +129,8 @@ async fn hand_over_among(
 }
 
 /// Resigns when acknowledgements keep arriving late, or when this leader keeps
-/// applying entries much later than a follower does. It also resigns when no quorum's pings arrive.
+/// applying entries much later than a follower does. It also resigns when no quorum's pings arrive,
+/// or its entries reach no quorum.
 ///
 /// Raft refuses writes without a lease, and answers a write only after the leader has applied it.
 /// In all cases the heartbeats keep the followers from electing another leader, so one slow node
@@ -133,6 +139,7 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
     let mut lapse_count: u32 = 0;
     let mut unreachable_check_count: u32 = 0;
     let mut ping_senders = BTreeSet::new();
+    let mut commit_monitor = CommitMonitor::default();
     loop {
         let watermarks = iter_candidates(context).map(|peer| peer.report.watermark.0);
         let applied_elsewhere = watermarks.max().unwrap_or(Timestamp::ZERO);
@@ -149,7 +156,9 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
             Some(time) if is_apply_slow || time.elapsed() > max_age => lapse_count + 1,
             _ => lapse_count.saturating_sub(1),
         };
-        if lapse_count >= MAX_LAPSE_COUNT {
+        if commit_monitor.detect_failure(context, consensus) {
+            hand_over_without_campaigning(context, consensus).await;
+        } else if lapse_count >= MAX_LAPSE_COUNT {
             lapse_count = 0;
             hand_over(context, consensus).await;
         }
@@ -164,6 +173,60 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
         }
         unreachable_check_count = 0;
         ping_senders.clear();
+    }
+}
+
+/// Like [`hand_over`], for a leader whose successor lacks its last entries. That successor refuses the
+/// transfer, and this node's longer log would win the election that follows.
+async fn hand_over_without_campaigning(context: &Context, consensus: &Consensus) {
+    if iter_candidates(context).next().is_none() {
+        return;
+    }
+    let replica = context.get_replica();
+    tracing::warn!("this leader cannot deliver its entries to a quorum");
+    consensus.raft.runtime_config().elect(false);
+    hand_over(context, consensus).await;
+    let handed_over = context.wait_for_view(|view| view.leader.is_some_and(|l| l != replica));
+    // After a timeout the others may need this node's log.
+    let timeout = ELECTION_HOLD_OFF_LEASE_COUNT * consensus.lease;
+    let _ = tokio::time::timeout(timeout, handed_over).await;
+    consensus.raft.runtime_config().elect(true);
+}
+
+/// Tracks the checks during which the oldest uncommitted entry has stayed the same.
+#[derive(Default)]
+struct CommitMonitor {
+    committed: Option<LogId>,
+    check_count: u32,
+    failed_followers: BTreeSet<ReplicaId>,
+}
+
+impl CommitMonitor {
+    /// Returns whether this leader has committed nothing for [`MAX_UNCOMMITTED_CHECK_COUNT`] calls,
+    /// in which replication has failed to a member of every quorum. The time alone proves nothing,
+    /// because a large entry on a slow link would take as long under any leader.
+    fn detect_failure(&mut self, context: &Context, consensus: &Consensus) -> bool {
+        let committed = consensus.get_committed();
+        let mut failed_followers = context.health.take_failed_followers();
+        let is_waiting = consensus.raft.metrics().borrow_watched().state.is_leader()
+            && consensus.wal.get_last_log_id().index() > committed.index();
+        if !is_waiting || committed != self.committed {
+            *self = Self {
+                committed,
+                ..Self::default()
+            };
+            return false;
+        }
+        self.check_count += 1;
+        self.failed_followers.append(&mut failed_followers);
+        let membership = context.view.borrow().membership.clone();
+        let other_voters = &BTreeSet::from_iter(membership.voter_ids()) - &self.failed_followers;
+        let has_failed = self.check_count >= MAX_UNCOMMITTED_CHECK_COUNT
+            && !is_quorum(&membership, &other_voters);
+        if has_failed {
+            *self = Self::default();
+        }
+        has_failed
     }
 }
 

@@ -86,6 +86,14 @@ impl RaftClient {
             .unwrap_or_else(|| Peer::from_member(context, &self.target))
     }
 
+    /// Records `error` if it is a failure of the connection that carries entries.
+    fn record_failure(&self, error: &PeerError) {
+        if self.append_lane == Lane::Replication && !matches!(error, PeerError::Refused(_)) {
+            let health = &self.factory.context.health;
+            health.record_replication_failure(self.target.replica);
+        }
+    }
+
     /// A candidate counts its own vote, so it may campaign only if it could vote for itself.
     async fn request_vote(
         &self,
@@ -192,8 +200,9 @@ impl NetStreamAppend<Types> for RaftClient {
         S: Stream<Item = AppendRequest> + Send + Unpin + 'static,
     {
         async move {
+            let connection = self.get_peer().connect(self.append_lane).await;
             let pipeline = Pipeline {
-                connection: self.get_peer().connect(self.append_lane).await?,
+                connection: connection.inspect_err(|error| self.record_failure(error))?,
                 client: self,
                 deferred: None,
                 input,
@@ -249,7 +258,8 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
                     self.in_flight_bytes -= size;
                     self.window_bytes = WINDOW_BYTES;
                     self.record_response(&response);
-                    if response.is_err() {
+                    if let Err(error) = &response {
+                        self.client.record_failure(error);
                         self.abandon();
                     }
                     return Some(response.and_then(Response::into_append_result).map_err(Into::into));

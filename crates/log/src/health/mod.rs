@@ -28,6 +28,7 @@ pub(crate) use self::memory::find_memory_shortage;
 use self::peer::PeerHealth;
 use crate::config::ReplicaId;
 use crate::context::Context;
+use crate::status::RecoveryCause;
 use crate::transport::{Lane, Request, Response};
 use crate::view::is_quorum;
 
@@ -58,6 +59,7 @@ pub(crate) struct HealthMonitor {
     is_cut_off: AtomicBool,
     is_disk_stalled: AtomicBool,
     ping_senders: Mutex<BTreeSet<ReplicaId>>,
+    failed_followers: Mutex<BTreeSet<ReplicaId>>,
 }
 
 impl HealthMonitor {
@@ -119,6 +121,16 @@ impl HealthMonitor {
         std::mem::take(&mut self.ping_senders.lock())
     }
 
+    /// Records that the connection that carries entries to `follower` has failed.
+    pub(crate) fn record_replication_failure(&self, follower: ReplicaId) {
+        self.failed_followers.lock().insert(follower);
+    }
+
+    /// Returns the followers whose replication has failed since the last call.
+    pub(crate) fn take_failed_followers(&self) -> BTreeSet<ReplicaId> {
+        std::mem::take(&mut self.failed_followers.lock())
+    }
+
     pub(crate) fn record_resignation(&self) {
         *self.resigned_at.lock() = Some(Instant::now());
     }
@@ -171,8 +183,12 @@ pub(crate) fn is_cut_off(context: &Context) -> bool {
 
 /// Returns whether this node or a reachable peer has a leader, or they are enough to elect one.
 fn may_reach_leader(context: &Context) -> bool {
-    // Following another leader takes a flush.
-    if context.health.is_disk_stalled() {
+    // Following another leader takes a flush, and a log that can accept its entries.
+    let is_log_stopped = matches!(
+        context.get_recovery_cause(),
+        Some(RecoveryCause::StorageFailure(_) | RecoveryCause::LogForked)
+    );
+    if is_log_stopped || context.health.is_disk_stalled() {
         return context.view.borrow().leader.is_some();
     }
     let peers = context.health.list_peer_healths();
