@@ -18,7 +18,7 @@ use crate::history::{RecoveredLog, get_log_epoch};
 use crate::leadership;
 use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
-use crate::seeds::check_seeds_for_recovery;
+use crate::seeds::{check_seeds_for_recovery, describe_nodes};
 use crate::status::{RecoveryCause, format_node_ids};
 use crate::transport::{NodeDescription, NodeDetails, Peer, Request};
 use crate::version::raise_version;
@@ -78,9 +78,23 @@ pub(crate) async fn found_cluster(context: Arc<Context>, member_urls: Vec<String
         for node in &nodes {
             check_is_unused(node, node.member == context.config.member)?;
         }
+        check_seeds_for_founding(&context, &members).await?;
         initialize_cluster(&context, &*get_consensus(&context)?, members).await?;
     }
     wait_until_writable(&context).await
+}
+
+/// Fails if a seed belongs to a cluster that lists one of `members`, which has then lost its disk and
+/// has yet to ask that seed.
+async fn check_seeds_for_founding(context: &Arc<Context>, members: &[Member]) -> Result<()> {
+    let mut urls = BTreeSet::from_iter(context.list_peer_seeds());
+    urls.retain(|url| members.iter().all(|member| member.url != *url));
+    for (seed, _) in describe_nodes(context, &urls).await.into_values() {
+        if seed.membership.nodes().any(|node| members.contains(node.1)) {
+            check_is_unused(&seed, false)?;
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless `node` can become a member of a cluster to which it does not belong yet.
@@ -202,14 +216,21 @@ pub(crate) async fn proceed_without(
             .iter()
             .filter(|node| voters.contains(&node.member.replica)),
     );
+    // Only a voter can lead the new epoch.
+    let voter_logs = participants.iter().map(|node| node.report.last_log);
+    if voter_logs.max().flatten() < newest.report.last_log {
+        let learner = format_node_id(newest.member.replica);
+        return Err(make_precondition_error(format!(
+            "the learner {learner} has entries that no answering voter has; to keep them, stop \
+             {learner} and start a voter with a copy of its data directory, or to give them up, only \
+             stop {learner}; then repeat the command"
+        )));
+    }
     check_seeds_for_recovery(&context, &participants, &newest.membership).await?;
     let highest_term = nodes.iter().map(|node| node.report.term).max();
-    // The delay keeps two recoveries out of the same second.
-    let unix_seconds = u32::try_from(context.clock.read_local_ms() / 1000).unwrap_or(0);
-    sleep(Duration::from_secs(1)).await;
     let waiver = Waiver {
         members: missing,
-        epoch: choose_epoch(get_epoch(highest_term.unwrap_or(0)), unix_seconds)?,
+        epoch: allocate_epoch(&context, highest_term.unwrap_or(0)).await?,
     };
     let make_error = |node: &NodeDescription, error| {
         let node_id = format_node_id(node.member.replica);
@@ -261,13 +282,21 @@ pub(crate) async fn proceed_without(
     Ok(context.identity.get_applied_epoch())
 }
 
+/// Returns the number of a new epoch above that of `highest_term`.
+pub(crate) async fn allocate_epoch(context: &Context, highest_term: u64) -> Result<u32> {
+    // The delay keeps two recoveries out of the same second.
+    let unix_seconds = u32::try_from(context.clock.read_local_ms() / 1000).unwrap_or(0);
+    sleep(Duration::from_secs(1)).await;
+    choose_epoch(get_epoch(highest_term), unix_seconds)
+}
+
 /// Returns an epoch above `highest_epoch` that equals `unix_seconds` modulo [`EPOCH_PERIOD_SECONDS`].
 /// Only the missing members may know of an earlier recovery, so the clock keeps epochs distinct.
 fn choose_epoch(highest_epoch: u32, unix_seconds: u32) -> Result<u32> {
     let mut epochs = (unix_seconds..=u32::MAX).step_by(EPOCH_PERIOD_SECONDS);
     epochs.find(|&epoch| epoch > highest_epoch).ok_or_else(|| {
         make_precondition_error(format!(
-            "no epoch above {highest_epoch} is available; start the missing members, empty if necessary"
+            "no epoch above {highest_epoch} is available; start the missing members, or restore a backup"
         ))
     })
 }

@@ -8,6 +8,9 @@
 //! no current flush record uses no reports during the peer discovery period, in which any running
 //! member connects to it. It awaits each node of its cluster that has connected, as it does a seed.
 //!
+//! Reports bound nothing while a majority of the voters have empty logs. The node then waits for one
+//! of their disks, or for a forced recovery, which starts an epoch.
+//!
 //! A node sends its seeds to the other members whenever it rejoins or rereads them. New seeds start
 //! an unfinished admission again.
 
@@ -34,8 +37,8 @@ use crate::member_history::MemberHistory;
 use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
 use crate::rejoin::{
-    Fence, LogPosition, MemberReport, RecordId, RecordReport, RoundConditions, find_latest_records,
-    find_valid_confirmations,
+    Fence, LogPosition, MemberReport, RecordId, RecordReport, RoundConditions, Waiver,
+    find_latest_records, find_valid_confirmations,
 };
 use crate::report_delivery::send_report_to_quorum;
 use crate::status::RecoveryCause;
@@ -96,6 +99,10 @@ struct RejoinCoordinator<'a> {
     /// What the log lacked at the start. `committed` also covers the peers' descriptions.
     missing: MissingEntries,
     was_sole_voter: bool,
+    /// Whether [`Marker::AcceptedLoss`] was present at the start.
+    is_loss_accepted: bool,
+    /// The term of each member whose latest report has an empty log.
+    empty_member_terms: BTreeMap<ReplicaId, u64>,
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
@@ -125,7 +132,12 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
     if context.seed_urls.borrow().is_empty() && last_log.is_none() {
         let members = vec![context.config.member.clone()];
         if let Err(error) = admin::initialize_cluster(context, consensus, members).await {
-            tracing::error!(%error, "cannot found a one-replica cluster");
+            let message = format!("cannot found a one-replica cluster: {error}");
+            // A failure of the disk at a later step restarts Raft by itself.
+            if context.identity.get_cluster_id().is_none() {
+                return Err(io::Error::other(message));
+            }
+            tracing::error!("{message}");
         }
     }
     let directory = &context.config.directory;
@@ -151,6 +163,8 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         has_peer_named_leader: false,
         missing: MissingEntries::read_marker(directory, last_log)?,
         was_sole_voter: Marker::SoleVoter.is_present(directory)?,
+        is_loss_accepted: Marker::AcceptedLoss.is_present(directory)?,
+        empty_member_terms: BTreeMap::new(),
         started_at: Instant::now(),
         answered_urls: BTreeSet::new(),
         member_seeds: BTreeMap::new(),
@@ -185,6 +199,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
             consensus.restart_requested.notify_one();
             return std::future::pending().await;
         }
+        admission.start_epoch_when_due().await?;
         admission.restore_fence_when_due();
         let fence = consensus.rejoin.lock().get_fence();
         if let Some(fence) = fence.filter(|&fence| Some(fence) != stored_fence) {
@@ -197,7 +212,11 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         }
     }
     context
-        .change_marker(|directory| Marker::MissingEntries.remove_file(directory))
+        .change_marker(|directory| {
+            // In this order, no crash leaves an acceptance that would apply to a later loss.
+            Marker::AcceptedLoss.remove_file(directory)?;
+            Marker::MissingEntries.remove_file(directory)
+        })
         .await?;
     send_report_to_quorum(context, consensus).await;
     context.callers.lock().record_admission();
@@ -350,6 +369,26 @@ impl RejoinCoordinator<'_> {
         has_forked(&peer.node, &peer.details, own)
     }
 
+    /// Starts an epoch on a sole voter whose operator has accepted a loss, which invalidates the tokens
+    /// and the shard copies that have lost writes.
+    async fn start_epoch_when_due(&mut self) -> io::Result<()> {
+        let rejoin = &self.consensus.rejoin;
+        if self.is_loss_accepted
+            && self.is_sole_voter()
+            && !self.may_have_unknown_voters()
+            && rejoin.lock().get_waiver_epoch() == 0
+        {
+            let nodes = self.newest.iter().chain(self.own.iter().map(|own| &own.0));
+            let highest_term = nodes.map(|node| node.report.term).max().unwrap_or(0);
+            let epoch = admin::allocate_epoch(self.context, highest_term).await;
+            let epoch = epoch.map_err(io::Error::other)?;
+            tracing::warn!(epoch, "an operator has accepted the loss of log entries");
+            let members = BTreeSet::new();
+            rejoin.lock().record_waiver(Waiver { members, epoch });
+        }
+        Ok(())
+    }
+
     fn restore_fence_when_due(&mut self) {
         let mut rejoin = self.consensus.rejoin.lock();
         if rejoin.get_fence().is_none()
@@ -441,7 +480,35 @@ impl RejoinCoordinator<'_> {
     /// Returns whether the log is known to lack entries, and no other voter is known.
     fn lacks_source(&self) -> bool {
         self.is_sole_voter()
-            && self.get_last_log() < self.missing.last_log.max(self.missing.committed)
+            && (self.is_loss_accepted
+                || self.get_last_log() < self.missing.last_log.max(self.missing.committed))
+    }
+
+    /// Returns whether a node that has yet to answer may know of a later membership.
+    fn may_have_unknown_voters(&self) -> bool {
+        !self.remaining_discovery_time.is_zero()
+            || self.branches.has_mixed_reports()
+            // A removed seed is not awaited, but it may have been added again.
+            || !self.untried_seeds.is_empty()
+            || self.is_awaiting_seeds()
+    }
+
+    /// Returns the voters that have lost their logs, if they are a majority, and so may have held
+    /// every copy of a committed entry. [`Self::lacks_source`] covers a sole voter.
+    fn find_emptied_majority(&self) -> Option<Vec<ReplicaId>> {
+        let is_after_founding = |entry: Option<LogPosition>| entry.is_some_and(|e| e.index > 0);
+        let newest = self.newest.as_ref();
+        let newest = newest.filter(|newest| is_after_founding(newest.report.last_log))?;
+        // The voters that have elected the first leader have a term before they have an entry.
+        let is_emptied = |voter: &ReplicaId| {
+            let term = self.empty_member_terms.get(voter);
+            term.is_some_and(|&term| term == 0 || is_after_founding(self.missing.committed))
+        };
+        let voter_sets = newest.membership.membership().get_joint_config();
+        voter_sets.iter().find_map(|voters| {
+            let emptied = Vec::from_iter(voters.iter().copied().filter(is_emptied));
+            (voters.len() > 1 && 2 * emptied.len() > voters.len()).then_some(emptied)
+        })
     }
 
     /// Merges the history of `peer`, and stores its report.
@@ -514,6 +581,8 @@ impl RejoinCoordinator<'_> {
         } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
         let seed_urls = details.seed_urls.clone();
+        // A forked node reports an empty log, but has acknowledged nothing on this branch.
+        let has_empty_log = node.report.last_log.is_none() && !details.is_log_forked;
         if let Some(cluster_id) = node.cluster_id {
             self.learn_members(&mut node, details);
             if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
@@ -531,6 +600,10 @@ impl RejoinCoordinator<'_> {
                 .leader
                 .is_some_and(|leader| leader != self.context.get_replica());
             self.member_seeds.insert(*replica, seed_urls);
+            match has_empty_log {
+                true => self.empty_member_terms.insert(*replica, node.report.term),
+                false => self.empty_member_terms.remove(replica),
+            };
             self.record_reports
                 .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();
@@ -538,31 +611,29 @@ impl RejoinCoordinator<'_> {
             let prefers_record =
                 rejoin.get_fence().is_none() && self.find_valid_confirmations().is_some();
             rejoin.set_conditions(RoundConditions {
-                // A removed seed is not awaited, but it may have been added again.
                 is_suspended: prefers_record
-                    || !self.remaining_discovery_time.is_zero()
-                    || self.branches.has_mixed_reports()
-                    || !self.untried_seeds.is_empty()
-                    || self.is_awaiting_seeds()
-                    || self.lacks_source(),
+                    || self.may_have_unknown_voters()
+                    || self.lacks_source()
+                    || self.find_emptied_majority().is_some(),
                 // Every entry that a sole voter has flushed is committed.
                 min_log: self
                     .missing
                     .committed
                     .max(self.missing.last_log.filter(|_| self.was_sole_voter)),
             });
-            rejoin.record_report(
-                round,
-                *replica,
-                MemberReport {
-                    voters: self
-                        .newest
-                        .iter()
-                        .flat_map(|newest| newest.report.voters.clone())
-                        .collect(),
-                    ..node.report
-                },
-            );
+            let voters: BTreeSet<_> = self
+                .newest
+                .iter()
+                .flat_map(|newest| newest.report.voters.clone())
+                .collect();
+            // A learner counts toward no commit, and cannot send the entries that only it has.
+            let is_bound = is_own || voters.contains(replica);
+            let report = MemberReport {
+                term: node.report.term,
+                last_log: node.report.last_log.filter(|_| is_bound),
+                voters,
+            };
+            rejoin.record_report(round, *replica, report);
             if rejoin.get_round() > round && rejoin.get_fence().is_none() {
                 self.context.admission_wakeup.notify_one();
             }
@@ -649,8 +720,12 @@ impl RejoinCoordinator<'_> {
             Some(_) if self.is_awaiting_seeds() => {
                 RecoveryCause::AwaitingSeeds(self.list_silent_seeds().into_iter().collect())
             }
-            Some(_) if self.lacks_source() => RecoveryCause::MissingEntries,
-            Some(_) => RecoveryCause::Starting,
+            Some(_) if self.lacks_source() && !self.is_loss_accepted => {
+                RecoveryCause::MissingEntries
+            }
+            Some(_) => self
+                .find_emptied_majority()
+                .map_or(RecoveryCause::Starting, RecoveryCause::EmptiedMajority),
             None if self.context.identity.get_cluster_id().is_some() => RecoveryCause::Starting,
             None => RecoveryCause::AwaitingFounding,
         })

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `sole-voter` | With damaged files, the node refuses to start and changes nothing. |
 //! | `missing-entries` | The log has lost entries or has not reached its fence, so the node does not admit itself as the only voter. |
+//! | `accept-data-loss` | An operator creates it. A sole voter then starts an epoch with the log that it has, and removes the file. |
 //! | `member-history` | Removed seeds are not awaited. Without this file, damage to the others is treated as on a sole voter. |
 //! | `recovery-epoch` | That epoch may replace the node's uncommitted entries. |
 //! | `recovered-logs` | A returning member may drop the entries that were replaced before a forced recovery. |
@@ -31,6 +32,8 @@ pub(crate) enum Marker {
     LogForked,
     /// See [`MissingEntries`].
     MissingEntries,
+    /// An operator accepts that the log of a sole voter has lost its end.
+    AcceptedLoss,
     /// See [`MemberHistory`].
     MemberHistory,
     /// The member history lacks the removals whose entries were purged before it began.
@@ -47,6 +50,7 @@ impl Marker {
             Self::SoleVoter => "sole-voter",
             Self::LogForked => "diverged",
             Self::MissingEntries => "missing-entries",
+            Self::AcceptedLoss => "accept-data-loss",
             Self::MemberHistory => "member-history",
             Self::UnknownRemovals => "unknown-removals",
             Self::RecoveryEpoch => "recovery-epoch",

@@ -64,6 +64,8 @@ pub enum RecoveryCause {
     BranchConflict(Vec<(String, u32)>),
     /// The log lacks entries, and no other voter is known.
     MissingEntries,
+    /// These voters, which are a majority, have empty logs.
+    EmptiedMajority(Vec<ReplicaId>),
     /// The node is receiving entries that it may have acknowledged before its restart.
     CatchingUp,
     /// The node cannot read or write its disk. It keeps retrying.
@@ -110,8 +112,15 @@ impl fmt::Display for RecoveryCause {
             Self::MissingEntries => write!(
                 formatter,
                 "the log lacks entries, and no other voter is known; give the node --seeds that \
-                 are running members, or restore a backup, or stop it and remove log/{} to accept the loss",
-                Marker::MissingEntries.get_file_name()
+                 are running members, or restore a backup, or stop it and create the file log/{} to accept the loss",
+                Marker::AcceptedLoss.get_file_name()
+            ),
+            Self::EmptiedMajority(replicas) => write!(
+                formatter,
+                "a majority of the voters have empty logs ({}), so acknowledged writes may be \
+                 missing; start one of them with its former data directory, or stop one and \
+                 proceed without it",
+                format_node_ids(replicas)
             ),
             Self::CatchingUp => formatter.write_str("catching up with the log"),
             Self::StorageFailure(error) => write!(formatter, "storage failure: {error}"),

@@ -5,7 +5,7 @@ use std::io;
 use super::WalOptions;
 use super::end_file::END_FILE_NAME;
 use super::recovery::RecoveredLog;
-use crate::markers::MissingEntries;
+use crate::markers::{Marker, MissingEntries};
 use crate::rejoin::FlushedState;
 
 const REPAIR_ADVICE: &str = "if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
@@ -24,9 +24,9 @@ pub(crate) fn is_unreadable_log(error: &io::Error) -> bool {
         .is_some_and(|error| error.is::<UnreadableLog>())
 }
 
-/// Fails if `log`, which is in the state `current`, has lost entries that no peer can have, or has
-/// unreadable ones that the peers are not known to have. Any other loss is stored, because the next
-/// frame and flush record erase the evidence.
+/// Fails if `log`, which is in the state `current`, has lost entries that no peer can have and no
+/// operator has given up, or has unreadable ones that the peers are not known to have. Any other loss
+/// is stored, because the next frame and flush record erase the evidence.
 pub(super) fn record_loss(
     options: &WalOptions,
     log: &RecoveredLog,
@@ -69,15 +69,20 @@ pub(super) fn record_loss(
     );
     // An older copy of the directory may be from before the cluster grew.
     let is_older_copy = !is_damaged && !log.has_lost_tail;
-    if !options.can_discard_entries || (!is_older_copy && options.is_sole_copy) {
-        message += &format!("; {REPAIR_ADVICE}");
-        if !is_damaged {
+    let lacks_peers = !options.can_discard_entries || (!is_older_copy && options.is_sole_copy);
+    if lacks_peers && (is_damaged || !Marker::AcceptedLoss.is_present(directory)?) {
+        if is_damaged {
+            message += &format!("; {REPAIR_ADVICE}");
+        } else {
             let end_path = log.has_lost_tail.then(|| directory.join(END_FILE_NAME));
             let record_path = record_file
                 .filter(|_| is_record_ahead)
                 .map(|file| file.path.clone());
             let paths = Vec::from_iter(end_path.into_iter().chain(record_path));
-            message += &format!(", or remove {paths:?} to accept the loss");
+            let marker_path = directory.join(Marker::AcceptedLoss.get_file_name());
+            message += &format!(
+                ", according to {paths:?}; {REPAIR_ADVICE}, or create the file {marker_path:?} to accept the loss"
+            );
         }
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }

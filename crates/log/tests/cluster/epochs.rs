@@ -7,6 +7,7 @@ use tidegate_core::ErrorCode;
 use tidegate_log::LogFaults;
 
 use crate::harness::*;
+use crate::lost_logs::EMPTIED_MAJORITY_TEXT;
 use crate::outages::{DIVERGED_TEXT, is_log_forked, proceed_without, stop_with_uncommitted_writes};
 use crate::recovery::{limit_retention, write_past_retention};
 
@@ -149,6 +150,11 @@ async fn an_operator_chooses_between_branches_that_have_no_leader() {
         nodes[0].stop();
         if is_emptying {
             nodes[0].erase_directory();
+            nodes[0].start();
+            nodes[1].wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+            nodes[0].stop();
+            let log = nodes[2].get_log();
+            log.proceed_without([0].into()).await.unwrap();
             nodes[0].start();
         } else {
             // Node 1 does not answer while it discards the reports of node 0.

@@ -3,11 +3,14 @@
 mod capacity;
 mod checksums;
 mod epochs;
+mod failed_steps;
 mod failover;
 mod former_members;
 mod growth;
 mod harness;
 mod idle_connections;
+mod learners;
+mod lost_logs;
 mod machine_snapshots;
 mod membership;
 mod membership_guards;

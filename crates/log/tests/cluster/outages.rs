@@ -8,6 +8,7 @@ use tidegate_log::LogFaults;
 
 use crate::epochs::BRANCH_CONFLICT_TEXT;
 use crate::harness::*;
+use crate::lost_logs::EMPTIED_MAJORITY_TEXT;
 use crate::membership::list_replicas;
 use crate::recovery::{commit_on_two_of_three_and_stop, limit_retention, write_past_retention};
 
@@ -339,6 +340,16 @@ async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_ep
     nodes[..2].iter().for_each(Node::stop);
     nodes[..2].iter().for_each(Node::erase_directory);
     nodes[..2].iter().for_each(Node::start);
+    for node in &nodes[..2] {
+        node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+    }
+    nodes[0].stop();
+    nodes[1]
+        .get_log()
+        .proceed_without([0].into())
+        .await
+        .unwrap();
+    nodes[0].start();
     cluster.wait_until_converged().await;
     assert!(nodes[0].has_row("kept") && !nodes[0].has_row("lost"));
 }

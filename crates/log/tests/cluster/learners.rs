@@ -1,0 +1,124 @@
+//! Recoveries in which a learner has entries that the voters lack.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use tidegate_core::{ErrorCode, Result};
+use tidegate_log::LogFaults;
+
+use crate::harness::*;
+use crate::membership::list_replicas;
+use crate::outages::{DIVERGED_TEXT, proceed_without};
+
+/// Abandons `change` once it has made `learner` a learner of `member`, and waits for its catch-up.
+async fn interrupt_change<F: Future<Output = Result<()>>>(
+    member: &Node,
+    learner: &Node,
+    change: impl Fn() -> F,
+) {
+    learner.delay_log_delivery(Duration::from_millis(500));
+    let replica = learner.config.member.replica;
+    tokio::select! {
+        biased;
+        () = wait_until("a learner", || list_replicas(member).contains(&replica)) => {}
+        result = repeat_change(change) => panic!("{result:?}"),
+    }
+    learner.delay_log_delivery(Duration::ZERO);
+    member.upsert("early").await;
+    wait_until("the catch-up", || learner.has_row("early")).await;
+}
+
+/// Returns a cluster whose node 0 is stopped, and in which only that node and the learner, node 3,
+/// have the row `a`. It has refused to proceed without node 0.
+async fn refuse_recovery_behind_learner() -> Cluster {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await.start();
+    let [missing, emptied, lagging, learner] = [0, 1, 2, 3].map(|index| &cluster.nodes[index]);
+    let log = missing.get_log();
+    interrupt_change(missing, learner, || {
+        log.replace_member(1, learner.get_url())
+    })
+    .await;
+    drop(log);
+    lagging.stop();
+    missing.upsert("a").await;
+    wait_until("the write", || missing.has_row("a") && learner.has_row("a")).await;
+    missing.stop();
+    emptied.stop();
+    wait_until("no leader", || learner.get_log().get_leader().is_none()).await;
+    emptied.erase_directory();
+    emptied.start();
+    lagging.start();
+    emptied.wait_for_cause_text("an answer from r0;").await;
+    let result = emptied.get_log().proceed_without([0].into()).await;
+    let error = result.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    assert!(error.message.contains("the learner r3"), "{error}");
+    cluster
+}
+
+#[tokio::test]
+async fn a_forced_recovery_keeps_the_writes_of_a_learner_whose_directory_a_voter_gets() {
+    let cluster = refuse_recovery_behind_learner().await;
+    let [missing, emptied, lagging, learner] = [0, 1, 2, 3].map(|index| &cluster.nodes[index]);
+    learner.stop();
+    emptied.stop();
+    emptied.erase_directory();
+    fs::rename(&learner.directory, &emptied.directory).unwrap();
+    emptied.start();
+    proceed_without(emptied, missing).await;
+    cluster.wait_until_converged().await;
+    assert!(lagging.has_row("a"));
+}
+
+#[tokio::test]
+async fn a_returning_member_and_a_learner_keep_the_write_that_a_forced_recovery_gave_up() {
+    let cluster = refuse_recovery_behind_learner().await;
+    let [missing, emptied, _, learner] = [0, 1, 2, 3].map(|index| &cluster.nodes[index]);
+    learner.stop();
+    proceed_without(emptied, missing).await;
+    emptied.upsert("b").await;
+    for node in [missing, learner] {
+        node.start();
+        node.wait_for_cause_text(DIVERGED_TEXT).await;
+    }
+}
+
+#[tokio::test]
+async fn a_rebooted_sole_voter_does_not_wait_for_an_entry_that_only_its_learner_has() {
+    const ROW_COUNT: usize = 1000;
+    let cluster = Cluster::start_first_alone(2).await;
+    let [voter, learner] = [0, 1].map(|index| &cluster.nodes[index]);
+    voter.stop();
+    cluster.nodes.iter().for_each(Node::start);
+    let log = voter.get_log();
+    interrupt_change(voter, learner, || log.add_member(learner.get_url())).await;
+
+    // The leader sends the entry, and does not write it.
+    log.set_faults(LogFaults {
+        is_disk_stalled: true,
+        ..LogFaults::default()
+    });
+    let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
+    let write = log.propose(encode_write(&ids, &[]), Instant::now() + TIMEOUT);
+    let vector_bytes = (ROW_COUNT * DIMENSION * size_of::<f32>()) as u64;
+    let has_entry = || learner.get_log().get_status().log_bytes > vector_bytes;
+    tokio::select! {
+        result = write => panic!("{result:?}"),
+        () = wait_until("the entry", has_entry) => {}
+    }
+    voter.wait_for_cause_text("the disk has stalled").await;
+    voter.save_directory();
+    learner.stop();
+    log.set_faults(LogFaults::default());
+    drop(log);
+    voter.stop();
+
+    voter.roll_back_directory();
+    voter.erase_flush_record();
+    learner.start();
+    voter.start();
+    voter.upsert("late").await;
+    wait_until("the write", || learner.has_row("late")).await;
+    assert!(!learner.has_row("0"));
+}

@@ -1,0 +1,133 @@
+//! Recoveries after the loss of every copy of an acknowledged write.
+
+use std::fs;
+
+use tidegate_core::{ClusterTerm, ErrorCode, Timestamp};
+
+use crate::harness::*;
+use crate::sole_copy::move_single_node;
+
+pub const EMPTIED_MAJORITY_TEXT: &str = "a majority of the voters have empty logs";
+
+type Token = (ClusterTerm, Timestamp);
+
+async fn write_row(node: &Node, id: &str) -> Token {
+    let timestamp = node.upsert(id).await;
+    (node.get_log().get_write_term().unwrap(), timestamp)
+}
+
+async fn assert_token_is_invalid(node: &Node, (term, timestamp): Token) {
+    node.upsert("later").await;
+    wait_until("the write", || node.has_row("later")).await;
+    assert!(!node.has_row("lost"));
+    let error = node.get_log().check_token(term, timestamp).unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidToken);
+}
+
+/// Returns a running cluster in which only the saved directory of node 0 has the row `lost`.
+async fn start_with_emptied_majority() -> (Cluster, Token) {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    nodes[2].stop();
+    let token = write_row(&nodes[0], "lost").await;
+    wait_until("the write", || nodes[0].has_row("lost")).await;
+    nodes.iter().for_each(Node::stop);
+    nodes[0].save_directory();
+    nodes[..2].iter().for_each(Node::erase_directory);
+    nodes.iter().for_each(Node::start);
+    for node in nodes {
+        node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+    }
+    assert!(nodes[2].try_upsert("refused").await.is_err());
+    (cluster, token)
+}
+
+#[tokio::test]
+async fn an_emptied_majority_waits_for_a_former_directory() {
+    let (cluster, _) = start_with_emptied_majority().await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].roll_back_directory();
+    cluster.nodes[0].start();
+    cluster.wait_until_converged().await;
+    assert!(cluster.nodes[2].has_row("lost"));
+}
+
+#[tokio::test]
+async fn a_forced_recovery_of_an_emptied_majority_invalidates_lost_tokens() {
+    let (cluster, token) = start_with_emptied_majority().await;
+    cluster.nodes[0].stop();
+    let log = cluster.nodes[2].get_log();
+    log.proceed_without([0].into()).await.unwrap();
+    cluster.nodes[0].start();
+    cluster.wait_until_converged().await;
+    assert_token_is_invalid(&cluster.nodes[0], token).await;
+}
+
+#[tokio::test]
+async fn an_emptied_member_founds_no_cluster_while_a_seed_lists_it() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let emptied = &cluster.nodes[0];
+    emptied.stop();
+    emptied.erase_directory();
+    emptied.start();
+    let log = emptied.get_log();
+    let result = repeat_change(|| log.found_cluster(vec![emptied.get_url()])).await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::AlreadyExists);
+    cluster.wait_until_converged().await;
+}
+
+/// Stops the sole voter `node` with a log that lacks the row `lost`. Returns the tokens of an earlier
+/// write and of that one, and the last content of the end file.
+async fn roll_back_write(node: &Node) -> (Token, Token, Vec<u8>) {
+    let kept = write_row(node, "kept").await;
+    node.stop();
+    node.save_directory();
+    node.start();
+    let lost = write_row(node, "lost").await;
+    node.stop();
+    let end_file = fs::read(node.config.directory.join("flushed-end")).unwrap();
+    node.roll_back_directory();
+    (kept, lost, end_file)
+}
+
+async fn accept_loss_and_check_tokens(node: &Node, kept: Token, lost: Token) {
+    let marker_path = node.config.directory.join("accept-data-loss");
+    fs::write(&marker_path, []).unwrap();
+    for _ in 0..2 {
+        node.start();
+        assert_token_is_invalid(node, lost).await;
+        node.get_log().check_token(kept.0, kept.1).unwrap();
+        assert_eq!(node.get_log().list_epoch_starts().len(), 1);
+        assert!(!marker_path.exists());
+        node.stop();
+    }
+}
+
+#[tokio::test]
+async fn an_accepted_loss_on_a_single_node_invalidates_lost_tokens() {
+    for is_rebooted in [false, true] {
+        let mut cluster = Cluster::start_first_alone(1).await;
+        let node = &mut cluster.nodes[0];
+        node.config.seed_urls.clear();
+        let (kept, lost, end_file) = roll_back_write(node).await;
+        if is_rebooted {
+            node.erase_flush_record();
+            fs::write(node.config.directory.join("flushed-end"), end_file).unwrap();
+        }
+        let message = node.try_start().unwrap_err().to_string();
+        assert!(message.contains("accept-data-loss"), "{message}");
+        accept_loss_and_check_tokens(node, kept, lost).await;
+    }
+}
+
+#[tokio::test]
+async fn an_accepted_loss_on_a_sole_voter_with_seeds_invalidates_lost_tokens() {
+    let cluster = move_single_node().await;
+    let node = &cluster.nodes[1];
+    cluster.nodes[0].stop();
+    let (kept, lost, _) = roll_back_write(node).await;
+    node.start();
+    node.wait_for_cause_text("accept-data-loss").await;
+    node.stop();
+    accept_loss_and_check_tokens(node, kept, lost).await;
+}
