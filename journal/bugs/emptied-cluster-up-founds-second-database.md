@@ -11,4 +11,4 @@ A founding request, also that of `cluster init`, is refused if a seed's cluster 
 `cluster init` is an explicit, one-time command, and still founds a cluster while other seeds are silent.
 
 **Tests.** `an_emptied_directory_waits_for_its_seeds_and_rejoins_their_cluster` in `crates/cli/tests/commands/stopped_nodes.rs`, and `an_emptied_member_founds_no_cluster_while_a_seed_lists_it` in `crates/log/tests/cluster/lost_logs.rs`.
-`cluster_restarts_without_a_member_that_does_not_vote` now runs its seed during the founding.
+`cluster_restarts_without_a_member_that_does_not_vote` and `cluster_up_grows_with_the_future_members_as_seeds` now run their seed during the founding.

@@ -16,12 +16,11 @@ async fn cluster_up_grows_with_the_future_members_as_seeds() {
     );
     let seeds = format!("--seeds {url},http://{address}");
     let arguments = format!("cluster up --replicas 1 --base-port {port} {seeds}");
+    let serve = format!("serve --data-dir r1 --replica 1 --listen {address} {seeds}");
+    let _added = Process::spawn(create_command(&serve).current_dir(&directory));
     let mut cluster = start_cluster(&mut create_command(&arguments), directory.path()).0;
     let token = save_note(&connect(&url, Default::default()).await).await;
     assert!(cluster.stop(Signal::INT).success());
-    let serve = format!("serve --data-dir r1 --replica 1 --listen {address} {seeds}");
-    let _added = Process::spawn(create_command(&serve).current_dir(&directory));
-    wait_until(|| !get_status(&format!("http://{address}")).is_null());
     let _cluster = start_cluster(&mut create_command(&arguments), directory.path());
     expect_success(&mut create_command(&format!(
         "member add http://{address} --url {url}"

@@ -68,7 +68,11 @@ async fn add_stopped_learner(directory: &Path, url: &str, address: &str, voter_c
         "serve --data-dir r9 --replica 9 --listen {address} --seeds {url} --enable-fault-injection"
     );
     let mut learner = Process::spawn(create_command(&serve).current_dir(directory));
-    wait_until(|| !get_status(&format!("http://{address}")).is_null());
+    // A node that is loading its directory answers only requests for its status.
+    wait_until(|| {
+        let status = get_status(&format!("http://{address}"));
+        !status.is_null() && status["catch_up"]["phase"] != "loading"
+    });
     let builder = tidegate_client::ConnectionOptions::default().create_http_builder(url);
     let request = builder
         .unwrap()

@@ -148,6 +148,13 @@ impl FaultInjector {
                 nodes.is_voting(member)
             })?;
         }
+        // A founder that has yet to receive its first entry has an empty disk too.
+        let has_empty_log = |&replica: &ReplicaId| {
+            let node = cluster.nodes.get_node(replica);
+            node.is_some_and(|node| node.log.get_status().log_bytes == 0)
+        };
+        self.damaged
+            .extend((0..self.founder_count).filter(has_empty_log));
         if self.can_lose_all_disks {
             // The faults could otherwise prevent every write, and the rollback would lose none.
             cluster.run_for(Duration::from_secs(1))?;
@@ -192,8 +199,19 @@ impl FaultInjector {
         self.apply_fault(cluster, Fault::RestartAll, 0)
     }
 
-    /// Occasionally asks for the addition of a removable replica that does not vote.
+    /// Occasionally asks for the addition of a removable replica that does not vote, or of a learner
+    /// whose promotion the first faults have undone.
     pub fn restore_members(&self, nodes: &Nodes) {
+        let is_learner = |&member: &ReplicaId| {
+            let node = nodes.get_node(member);
+            node.is_some_and(|node| node.log.get_status().learners.contains(&member))
+        };
+        let mut added_members = self.founder_count.max(self.removable_count)..nodes.get_count();
+        if let Some(learner) = added_members.find(is_learner)
+            && rand::random_bool(0.1)
+        {
+            change_membership(nodes, learner, true);
+        }
         if let Some(member) = nodes.choose_replica().checked_rem(self.removable_count)
             && !nodes.is_voting_member(member)
             && rand::random_bool(0.1)
