@@ -626,7 +626,7 @@ impl RejoinCoordinator<'_> {
                 .iter()
                 .flat_map(|newest| newest.report.voters.clone())
                 .collect();
-            // A learner counts toward no commit, and cannot send the entries that only it has.
+            // A learner counts toward no write's commit, and cannot send the entries that only it has.
             let is_bound = is_own || voters.contains(replica);
             let report = MemberReport {
                 term: node.report.term,

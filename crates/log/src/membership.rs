@@ -4,12 +4,13 @@
 //! live quorum, or an earlier membership with too few [witnesses](crate::witnesses).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, LogIdOptionExt};
@@ -225,12 +226,18 @@ pub(crate) async fn change_membership(
         request_commit_flushes(&context, &voters, log_id).await;
         Ok(())
     });
+    // A removal of this leader pauses the writes for longer.
+    let is_promotion = added.is_some() && !is_own_removal;
+    let write_pause =
+        is_promotion.then(|| pause_writes(&context, &consensus, *membership.log_id()));
+    let write_pause = OptionFuture::from(write_pause).await;
     // Raft proposes the final entry only when `steps` is polled again.
     let first_step = async {
         tokio::select! {
             biased;
             Some(joint) = wait_for_joint_entry(&consensus, *membership.log_id()) => Ok(Some(joint)),
             changed = &mut steps => changed.map(|()| None),
+            Some(never) = OptionFuture::from(write_pause) => match never {},
         }
     };
     if let Some(joint) = run_change_step(&context, &consensus, is_own_removal, first_step).await? {
@@ -239,6 +246,34 @@ pub(crate) async fn change_membership(
     }
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
+}
+
+/// Waits until no write is in flight. The returned future lets writes continue once a membership entry
+/// follows `previous`.
+///
+/// Raft counts a new voter from the moment it appends that entry, also toward earlier ones. A write
+/// could then rest on a log that names its holder as a learner, and that no rejoining node consults.
+async fn pause_writes<'a>(
+    context: &'a Context,
+    consensus: &'a Consensus,
+    previous: Option<LogId>,
+) -> impl Future<Output = Infallible> + 'a {
+    let permits = context
+        .batch_permits
+        .acquire_many(MAX_BATCHES_IN_FLIGHT as u32)
+        .await;
+    async move {
+        let wait = consensus.raft.wait(None);
+        // An error means that Raft has stopped.
+        let _ = wait
+            .metrics(
+                |m| *m.membership_config.log_id() > previous,
+                "append the membership",
+            )
+            .await;
+        drop(permits);
+        std::future::pending().await
+    }
 }
 
 /// Returns the joint membership entry that follows `previous`, or `None` if Raft has stopped.

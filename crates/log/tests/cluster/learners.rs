@@ -1,7 +1,7 @@
 //! Recoveries in which a learner has entries that the voters lack.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidegate_core::{ErrorCode, Result};
 use tidegate_log::LogFaults;
@@ -26,6 +26,18 @@ async fn interrupt_change<F: Future<Output = Result<()>>>(
     learner.delay_log_delivery(Duration::ZERO);
     member.upsert("early").await;
     wait_until("the catch-up", || learner.has_row("early")).await;
+}
+
+/// Sends a write that cannot commit through `member`, and waits until `learner` has its entry.
+async fn send_uncommitted_write(member: &Node, learner: &Node) {
+    const ROW_COUNT: usize = 100;
+    let get_log_bytes = || learner.get_log().get_status().log_bytes;
+    let expected_bytes = get_log_bytes() + (ROW_COUNT * DIMENSION * size_of::<f32>()) as u64;
+    let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
+    tokio::select! {
+        timestamp = member.commit(encode_write(&ids, &[])) => panic!("committed at {timestamp}"),
+        () = wait_until("the entry", || get_log_bytes() > expected_bytes) => {}
+    }
 }
 
 /// Returns a cluster whose node 0 is stopped, and in which only that node and the learner, node 3,
@@ -85,8 +97,26 @@ async fn a_returning_member_and_a_learner_keep_the_write_that_a_forced_recovery_
 }
 
 #[tokio::test]
+async fn a_learner_is_not_promoted_while_a_write_is_in_flight() {
+    let mut cluster = Cluster::start(2, |_| {}).await;
+    cluster.add_node(2).await.start();
+    let [member, learner] = [0, 2].map(|index| &cluster.nodes[index]);
+    let log = member.get_log();
+    interrupt_change(member, learner, || log.add_member(learner.get_url())).await;
+
+    // The write commits only if the learner counts, whichever voter leads.
+    let voters = &cluster.nodes[..2];
+    voters
+        .iter()
+        .for_each(|voter| voter.delay_log_delivery(TIMEOUT));
+    send_uncommitted_write(member, learner).await;
+    let promotion = tokio::time::timeout(OBSERVATION_PERIOD, log.add_member(learner.get_url()));
+    assert_ne!(promotion.await, Ok(Ok(())));
+    assert_eq!(learner.get_log().get_status().learners, [2]);
+}
+
+#[tokio::test]
 async fn a_rebooted_sole_voter_does_not_wait_for_an_entry_that_only_its_learner_has() {
-    const ROW_COUNT: usize = 1000;
     let cluster = Cluster::start_first_alone(2).await;
     let [voter, learner] = [0, 1].map(|index| &cluster.nodes[index]);
     voter.stop();
@@ -99,14 +129,7 @@ async fn a_rebooted_sole_voter_does_not_wait_for_an_entry_that_only_its_learner_
         is_disk_stalled: true,
         ..LogFaults::default()
     });
-    let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
-    let write = log.propose(encode_write(&ids, &[]), Instant::now() + TIMEOUT);
-    let vector_bytes = (ROW_COUNT * DIMENSION * size_of::<f32>()) as u64;
-    let has_entry = || learner.get_log().get_status().log_bytes > vector_bytes;
-    tokio::select! {
-        result = write => panic!("{result:?}"),
-        () = wait_until("the entry", has_entry) => {}
-    }
+    send_uncommitted_write(voter, learner).await;
     voter.wait_for_cause_text("the disk has stalled").await;
     voter.save_directory();
     learner.stop();
