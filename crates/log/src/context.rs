@@ -63,6 +63,8 @@ pub(crate) struct Context {
     pub(crate) clock: ClusterClock,
     pub(crate) view: watch::Sender<ClusterView>,
     pub(crate) member_history: watch::Sender<MemberHistory>,
+    /// Held while `member_history` is written.
+    pub(crate) member_history_lock: Mutex<()>,
     /// Whether [`Marker::UnknownRemovals`] is present.
     pub(crate) has_unknown_removals: AtomicBool,
     pub(crate) has_quota_error: AtomicBool,
@@ -141,6 +143,7 @@ impl Context {
             member_history: watch::Sender::new(
                 MemberHistory::read_file(&config.directory)?.unwrap_or_default(),
             ),
+            member_history_lock: Mutex::default(),
             has_unknown_removals: Marker::UnknownRemovals
                 .is_present(&config.directory)?
                 .into(),
@@ -326,6 +329,12 @@ impl Context {
                     false => Some(RecoveryCause::NotMember),
                     true if self.health.is_disk_stalled() => Some(RecoveryCause::DiskStalled),
                     true if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
+                    // After a power loss now, the node would still await removed seeds.
+                    true if view.leader.is_some()
+                        && self.has_unknown_removals.load(Ordering::Acquire) =>
+                    {
+                        Some(RecoveryCause::Starting)
+                    }
                     true => None,
                 });
         let mut status = LogStatus {

@@ -14,6 +14,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ use tidegate_store::file::{FileFormat, read_file, sync_directory, write_file};
 use crate::member_history::MemberHistory;
 use crate::rejoin::LogPosition;
 use crate::wal::has_log_segments;
+
+/// The pause before a failed change of a marker is repeated.
+pub(crate) const MARKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A fact that holds while its file exists.
 #[derive(Clone, Copy)]

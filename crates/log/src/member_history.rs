@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_store::file::FileFormat;
 
 use crate::context::Context;
-use crate::markers::Marker;
+use crate::markers::{MARKER_RETRY_INTERVAL, Marker};
 use crate::raft_types::{LogId, StoredMembership, to_position};
 use crate::rejoin::{LogPosition, MembershipRecord, MembershipRecords};
 use crate::seeds::describe_nodes;
@@ -270,8 +270,8 @@ pub(crate) fn rebuild_missing_history(context: &Context, wal: &Wal) {
 /// Completes a history that was rebuilt from a purged log, by taking the seeds at which neither a member
 /// nor an empty node answers to have been removed. Run it only once this node is admitted.
 pub(crate) async fn record_unknown_removals(context: &Arc<Context>) {
-    let record_removals = async {
-        if !Marker::UnknownRemovals.is_present(&context.config.directory)? {
+    let record_removals = async || {
+        if !context.has_unknown_removals.load(Ordering::Acquire) {
             return Ok(());
         }
         let membership = context
@@ -294,19 +294,32 @@ pub(crate) async fn record_unknown_removals(context: &Arc<Context>) {
                 }
             });
         }
+        store_member_history(context).await?;
         context
             .change_marker(|directory| Marker::UnknownRemovals.remove_file(directory))
             .await?;
         context.has_unknown_removals.store(false, Ordering::Release);
         io::Result::Ok(())
     };
-    if let Err(error) = record_removals.await {
+    while let Err(error) = record_removals().await {
         tracing::warn!(%error, "cannot complete the member history");
+        tokio::time::sleep(MARKER_RETRY_INTERVAL).await;
     }
 }
 
+/// Returns once the file has the present `context.member_history`, or a later one.
+async fn store_member_history(context: &Arc<Context>) -> io::Result<()> {
+    let writer_context = context.clone();
+    let written = context.change_marker(move |directory| {
+        let _history_guard = writer_context.member_history_lock.lock();
+        let history = writer_context.member_history.borrow().clone();
+        Marker::MemberHistory.write_value(directory, MemberHistory::FORMAT, &history)
+    });
+    written.await
+}
+
 /// Adds each membership of the view to `context.member_history`, and stores every change.
-pub(crate) async fn maintain_member_history(context: &Context) {
+pub(crate) async fn maintain_member_history(context: &Arc<Context>) {
     let mut view = context.view.subscribe();
     let mut history = context.member_history.subscribe();
     let mut stored = MemberHistory::default();
@@ -315,14 +328,12 @@ pub(crate) async fn maintain_member_history(context: &Context) {
         context.merge_member_history(&MemberHistory::from_membership(&membership));
         let current = history.borrow_and_update().clone();
         if current != stored {
-            let value = current.clone();
-            let written = context.change_marker(move |directory| {
-                Marker::MemberHistory.write_value(directory, MemberHistory::FORMAT, &value)
-            });
-            match written.await {
-                Ok(()) => stored = current,
-                Err(error) => tracing::warn!(%error, "cannot store the member history"),
+            if let Err(error) = store_member_history(context).await {
+                tracing::warn!(%error, "cannot store the member history");
+                tokio::time::sleep(MARKER_RETRY_INTERVAL).await;
+                continue;
             }
+            stored = current;
         }
         tokio::select! {
             biased;

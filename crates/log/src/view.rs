@@ -12,7 +12,7 @@ use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{find_report_url, report_fork};
-use crate::markers::Marker;
+use crate::markers::{MARKER_RETRY_INTERVAL, Marker};
 use crate::raft_types::{StoredMembership, Types};
 use crate::status::RecoveryCause;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
@@ -79,6 +79,8 @@ pub(crate) async fn maintain_sole_voter_marker(context: &Context) {
             });
             if let Err(error) = changed.await {
                 tracing::warn!(%error, is_sole_voter, "cannot store whether the node is the only voter");
+                tokio::time::sleep(MARKER_RETRY_INTERVAL).await;
+                continue;
             }
         }
         context

@@ -35,6 +35,49 @@ async fn a_founding_that_cannot_store_the_cluster_version_is_retried() {
 }
 
 #[tokio::test]
+async fn removed_seeds_stay_unknown_until_the_member_history_is_stored() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let removed_url = cluster.add_node(3).await.get_url();
+    let node = &mut cluster.nodes[0];
+    node.stop();
+    node.config.seed_urls.push(removed_url);
+    let node = &cluster.nodes[0];
+    let [marker_path, temporary_path] =
+        ["unknown-removals", "member-history.tmp"].map(|name| node.config.directory.join(name));
+    fs::write(&marker_path, []).unwrap();
+    fs::create_dir(&temporary_path).unwrap();
+    node.start();
+    node.upsert("a").await;
+    wait_until("the write", || node.has_row("a")).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert!(marker_path.exists());
+
+    fs::remove_dir(temporary_path).unwrap();
+    wait_until("a complete history", || !marker_path.exists()).await;
+    cluster.nodes.iter().for_each(Node::stop);
+    for node in &cluster.nodes[..3] {
+        node.erase_flush_record();
+        node.start();
+    }
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_failed_write_of_the_sole_voter_marker_is_retried() {
+    let cluster = Cluster::create(1, |config| config.seed_urls.clear()).await;
+    let node = &cluster.nodes[0];
+    // No file can be created through a link into an absent directory.
+    let marker_path = node.config.directory.join("sole-voter");
+    fs::create_dir_all(&node.config.directory).unwrap();
+    std::os::unix::fs::symlink("absent/target", &marker_path).unwrap();
+    node.start();
+    node.commit(encode_create_collection()).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    fs::remove_file(&marker_path).unwrap();
+    wait_until("the marker", || marker_path.exists()).await;
+}
+
+#[tokio::test]
 async fn a_node_with_a_storage_failure_refuses_writes_at_once() {
     let cluster = Cluster::start(3, |_| {}).await;
     let node = &cluster.nodes[2];

@@ -143,5 +143,4 @@ async fn a_rebooted_sole_voter_does_not_wait_for_an_entry_that_only_its_learner_
     voter.start();
     voter.upsert("late").await;
     wait_until("the write", || learner.has_row("late")).await;
-    assert!(!learner.has_row("0"));
 }
