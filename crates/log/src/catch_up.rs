@@ -185,6 +185,18 @@ fn choose_source(
     })
 }
 
+/// Fails if `source` lacks the membership that this node knows. It then lags, or is a fork that nobody
+/// has detected.
+async fn check_source_membership(context: &Context, source: &Peer) -> io::Result<()> {
+    let expected = *context.view.borrow().membership.log_id();
+    match fetch_from_source(source, Request::Describe).await? {
+        Response::Description(node) if *node.membership.log_id() >= expected => Ok(()),
+        _ => Err(io::Error::other(format!(
+            "the source lacks the membership of log entry {expected:?}"
+        ))),
+    }
+}
+
 async fn catch_up_from(
     context: &Arc<Context>,
     consensus: &Consensus,
@@ -194,6 +206,10 @@ async fn catch_up_from(
 ) -> io::Result<()> {
     let peer = Peer::from_member(context, source);
     let get_target = || *consensus.catch_up_target.borrow();
+    // This node's membership may be one that the leader has replaced before it was committed.
+    if get_target().is_none_or(|target| target.vote.leader_id.voted_for != source.replica) {
+        check_source_membership(context, &peer).await?;
+    }
     let mut after = consensus.get_committed();
     while get_target().is_some_and(|target| after < target.log_id) {
         after = match fetch_from_source(&peer, Request::FetchEntries { after }).await? {

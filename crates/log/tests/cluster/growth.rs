@@ -1,8 +1,9 @@
 //! Empty and old disks in a cluster whose log begins with a smaller membership.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidegate_core::ErrorCode;
+use tidegate_log::{NodeReport, Resource};
 
 use crate::harness::*;
 use crate::membership::list_replicas;
@@ -248,4 +249,55 @@ async fn a_founder_that_returns_to_its_machine_from_before_the_growth_waits_for_
     added.iter().for_each(Node::start);
     cluster.wait_until_converged().await;
     assert!(founder.has_row("late"));
+}
+
+#[tokio::test]
+async fn a_lagging_member_takes_no_state_from_an_undetected_fork() {
+    // Only the founder is in the zone of this node, so it is the preferred source.
+    const LAGGING: usize = 3;
+    const OTHERS: [usize; 3] = [1, 2, 4];
+    let mut cluster = Cluster::start_first_alone(5).await;
+    grow_cluster(&cluster, 1).await;
+    cluster.nodes[0].stop();
+    cluster.nodes[0].config.seed_urls.clear();
+    let nodes = &cluster.nodes;
+    nodes[1..].iter().for_each(|node| node.block_peers([0]));
+    nodes[0].roll_back_directory();
+    nodes[0].erase_flush_record();
+    nodes[0].start();
+    // This blocks the runtime, so the founder accepts no connection before it leads.
+    let deadline = Instant::now() + TIMEOUT;
+    while nodes[0].get_log().get_leader().is_none() {
+        assert!(Instant::now() < deadline, "the founder did not lead");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    nodes[0].upsert("fork").await;
+
+    // A node without space follows its leader, and so reports no fork, but does not catch up.
+    let lagging_log = nodes[LAGGING].get_log();
+    lagging_log.set_local_report(NodeReport {
+        is_space_exhausted: true,
+        space_alarm: Some(Resource::Disk),
+        ..NodeReport::default()
+    });
+    lagging_log.hand_over_leadership().await;
+    for index in OTHERS {
+        let timestamp = nodes[index].upsert("real").await;
+        let Running { log, store } = nodes[index].get_running().unwrap();
+        wait_until("the write", || store.get_applied_timestamp() >= timestamp).await;
+        log.purge_files(Duration::ZERO).await.unwrap();
+    }
+    // The requests that the node has sent during the election must expire.
+    tokio::time::sleep(2 * OBSERVATION_PERIOD).await;
+    nodes[LAGGING].block_peers([]);
+    // The leader cannot relay the reports of the fork, so the node needs time to receive one itself.
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    lagging_log.set_local_report(NodeReport::default());
+
+    let is_damaged = || nodes[LAGGING].has_row("fork") || lagging_log.is_log_forked();
+    wait_until("the catch-up", || {
+        nodes[LAGGING].has_row("real") || is_damaged()
+    })
+    .await;
+    assert!(!is_damaged());
 }
