@@ -18,7 +18,8 @@ use super::manifest::{BlockRecord, FileId, FileKind};
 use super::records::PAGE_BYTES;
 use super::segment::{Block, ERASED_TIMESTAMP};
 use crate::file::{
-    FileFormat, add_path, create_corruption_error, read_file, sync_directory, sync_file, write_file,
+    FileFormat, add_path, create_corruption_error, is_frame_intact, read_file, sync_directory,
+    sync_file, write_file,
 };
 
 const REDO_FILE_NAME: &str = "erasure";
@@ -80,6 +81,22 @@ impl<'a> Erasure<'a> {
             file: file.map_err(add_path(&path))?,
             patches: Vec::new(),
         })
+    }
+
+    /// Fails if `blocks[index]` is damaged, so that the lengths of its rows cannot be trusted.
+    pub fn verify_block(&self, blocks: &[Block], index: usize) -> io::Result<()> {
+        let (block, path) = (
+            &blocks[index],
+            self.id.get_path(FileKind::Rows, self.directory),
+        );
+        let previous_offset = index.checked_sub(1).map(|index| blocks[index].offset);
+        let is_intact =
+            is_frame_intact(&self.file, previous_offset, block.offset, block.size_bytes);
+        if is_intact.map_err(add_path(&path))? {
+            return Ok(());
+        }
+        let cause = format!("the block at offset {} has a wrong checksum", block.offset);
+        Err(create_corruption_error(&path, cause))
     }
 
     /// Adds the rows of `block` that are dead in `record`. `vector_bytes` is `None` for a dropped

@@ -120,7 +120,8 @@ impl Store {
         // A record can be retired with a later expiry than its own, up to its checkpoint's timestamp.
         let timestamp = manifest.timestamp;
         let pinned = self.find_pinned_collections(&manifest);
-        self.erase_segments(&manifest, &pinned)?;
+        let mut damage = None;
+        self.erase_segments(&manifest, &pinned, &mut damage)?;
         let has_pinned_records = self.erase_records(timestamp)?;
         if !pinned.is_empty() || has_pinned_records {
             let cause = "a backup, an export or an index still reads deleted rows";
@@ -130,11 +131,11 @@ impl Store {
                 let has_pinned_records = shared.storage.lock().release_records(self, timestamp);
                 (pinned.is_empty() && !has_pinned_records).then_some(())
             });
-            self.erase_segments(&manifest, &pinned)?;
+            self.erase_segments(&manifest, &pinned, &mut damage)?;
             self.erase_records(timestamp)?;
             released?;
         }
-        Ok(manifest)
+        damage.map_or(Ok(manifest), Err)
     }
 
     /// Returns the collections with dead rows in `manifest` that a reader may still get from the
@@ -169,10 +170,12 @@ impl Store {
     }
 
     /// Erases the dead rows of `manifest` outside the `pinned` collections, and removes obsolete files.
+    /// It skips a damaged segment, sets `damage`, and requests the checkpoint that replaces it.
     fn erase_segments(
         &self,
         manifest: &Manifest,
         pinned: &HashSet<CollectionId>,
+        damage: &mut Option<io::Error>,
     ) -> io::Result<()> {
         let vector_bytes = manifest
             .collections
@@ -180,9 +183,13 @@ impl Store {
             .map(|collection| (collection.id, collection.settings.get_vector_bytes()))
             .collect();
         for record in &manifest.segments {
-            self.run_erasure_step(|storage| {
-                storage.erase_dead_rows(record, &vector_bytes, pinned)
-            })?;
+            let erase_rows =
+                |storage: &mut Storage| storage.erase_dead_rows(record, &vector_bytes, pinned);
+            if let Some(error) = self.run_erasure_step(erase_rows)? {
+                self.request_checkpoint();
+                let message = format!("{error}; it is being written again, so repeat the purge");
+                *damage = Some(io::Error::new(error.kind(), message));
+            }
         }
         self.run_erasure_step(Storage::remove_unused_space)
     }
@@ -240,42 +247,44 @@ impl Storage {
             .has_versions_expired_by(timestamp)
     }
 
+    /// Returns why the segment of `record` is damaged, if it is. It then erases nothing.
     fn erase_dead_rows(
         &mut self,
         record: &SegmentRecord,
         vector_bytes: &HashMap<CollectionId, usize>,
         pinned: &HashSet<CollectionId>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<io::Error>> {
         let mut segments = self
             .saved_state
             .segments
             .iter_mut()
             .map(|(_, segment)| segment);
         let Some(segment) = segments.find(|segment| segment.file.id == record.file.id) else {
-            return Ok(());
+            return Ok(None);
         };
-        let blocks: Vec<_> = segment
-            .blocks
-            .iter_mut()
-            .zip(&record.blocks)
-            .filter(|(block, _)| !pinned.contains(&block.collection))
-            .map(|(block, record)| (block.slots.len() - record.count_live_rows(), block, record))
-            .filter(|(dead_row_count, block, _)| *dead_row_count > block.erased_row_count)
+        let dead_row_counts: Vec<_> = (segment.blocks.iter().zip(&record.blocks).enumerate())
+            .filter(|(_, (block, _))| !pinned.contains(&block.collection))
+            .map(|(index, (block, record))| (index, block.slots.len() - record.count_live_rows()))
+            .filter(|&(index, count)| count > segment.blocks[index].erased_row_count)
             .collect();
-        if blocks.is_empty() {
-            return Ok(());
+        if dead_row_counts.is_empty() {
+            return Ok(None);
         }
         let mut erasure = Erasure::open(&self.directory.path, record.file.id)?;
-        for (_, block, record) in &blocks {
-            let result =
-                erasure.add_block(block, record, vector_bytes.get(&block.collection).copied());
-            // The checkpoint of the next purge replaces a segment that cannot be read.
-            result.inspect_err(|_| segment.is_damaged = true)?;
+        let result = dead_row_counts.iter().try_for_each(|&(index, _)| {
+            erasure.verify_block(&segment.blocks, index)?;
+            let block = &segment.blocks[index];
+            let vector_bytes = vector_bytes.get(&block.collection).copied();
+            erasure.add_block(block, &record.blocks[index], vector_bytes)
+        });
+        if let Err(error) = result {
+            segment.is_damaged = true;
+            return Ok(Some(error));
         }
         erasure.commit()?;
-        for (dead_row_count, block, _) in blocks {
-            block.erased_row_count = dead_row_count;
+        for (index, dead_row_count) in dead_row_counts {
+            segment.blocks[index].erased_row_count = dead_row_count;
         }
-        Ok(())
+        Ok(None)
     }
 }

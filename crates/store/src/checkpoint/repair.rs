@@ -81,4 +81,52 @@ mod tests {
             assert_eq!(writer.compute_checksum(), expected);
         }
     }
+
+    #[test]
+    fn a_purge_neither_trusts_nor_keeps_a_block_with_a_flipped_bit() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut writer) = Store::open(directory.path(), Default::default()).unwrap();
+        let settings = CollectionSettings::new(64, Metric::L2);
+        writer.apply_operation(Operation::CreateCollection(settings));
+        let mut damaged_path = None;
+        let attributes = format!(r#"{{"text":"{}secret"}}"#, "x".repeat(64));
+        for name in ["first", "second"] {
+            let ids = Vec::from_iter((0..5000).map(|index| format!("{name}-{index}")));
+            let mut upserts =
+                Vec::from_iter(ids.iter().map(|id| Upsert::new(id, &[1.0; 64], "{}")));
+            upserts[4999].attributes = &attributes;
+            writer.apply_operation(Operation::Write(Write {
+                upserts: upserts.into_iter().collect(),
+                ..Write::default()
+            }));
+            let checkpoint = writer.write_checkpoint(Vec::new()).unwrap();
+            damaged_path.get_or_insert(checkpoint.files[0].path.clone());
+        }
+        writer.apply_operation(Operation::Write(Write {
+            deletes: ["first-4999", "second-4999"].into_iter().collect(),
+            ..Write::default()
+        }));
+        let timestamp = writer.write_checkpoint(Vec::new()).unwrap().timestamp;
+        // The length of the attributes precedes the id. It becomes 64 bytes shorter.
+        let damaged_path = damaged_path.unwrap();
+        let mut content = fs::read(&damaged_path).unwrap();
+        let id_offset = memchr::memmem::find(&content, b"first-4999").unwrap();
+        assert_ne!(content[id_offset - 4] & 0x40, 0);
+        content[id_offset - 4] ^= 0x40;
+        fs::write(&damaged_path, content).unwrap();
+        let list_files_with_secret = || {
+            let paths = fs::read_dir(directory.path()).unwrap();
+            let paths = paths.map(|entry| entry.unwrap().path());
+            Vec::from_iter(paths.filter(|path| {
+                memchr::memmem::find(&fs::read(path).unwrap_or_default(), b"secret").is_some()
+            }))
+        };
+
+        store.purge_expired_rows(timestamp).unwrap_err();
+        assert_eq!(list_files_with_secret(), [damaged_path]);
+        assert!(writer.is_checkpoint_due());
+        writer.write_checkpoint(Vec::new()).unwrap();
+        store.purge_expired_rows(timestamp).unwrap();
+        assert_eq!(list_files_with_secret().len(), 0);
+    }
 }

@@ -25,6 +25,7 @@ mod writer;
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 pub use fault::{check_disk_space, simulate_full_disk};
@@ -79,6 +80,27 @@ fn compute_frame_checksum(previous_checksum: u32, payload: &[u8], padding: &[u8]
     hasher.update(payload);
     hasher.update(padding);
     hasher.finalize()
+}
+
+/// Returns whether the frame of `file` with a payload of `size_bytes` at `offset` has its checksum.
+/// `previous_offset` is that of the preceding payload, if there is one.
+pub(crate) fn is_frame_intact(
+    file: &File,
+    previous_offset: Option<u64>,
+    offset: u64,
+    size_bytes: usize,
+) -> io::Result<bool> {
+    // A checksum precedes each payload, and ends the header.
+    let read_checksum = |end: u64| {
+        let mut bytes = [0; 4];
+        file.read_exact_at(&mut bytes, end - 4)?;
+        io::Result::Ok(u32::from_le_bytes(bytes))
+    };
+    let mut content = vec![0; size_bytes + get_padding_bytes(size_bytes)];
+    file.read_exact_at(&mut content, offset)?;
+    let (payload, padding) = content.split_at(size_bytes);
+    let previous_checksum = read_checksum(previous_offset.unwrap_or(HEADER_BYTES as u64))?;
+    Ok(compute_frame_checksum(previous_checksum, payload, padding) == read_checksum(offset)?)
 }
 
 /// Evicts the clean pages among the first `size_bytes` of `file` from the page cache.
