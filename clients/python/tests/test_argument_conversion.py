@@ -102,3 +102,12 @@ def test_set_is_refused_where_order_pairs_the_arguments(
 
 def test_keys_of_a_dictionary_are_ordered_ids() -> None:
     assert convert_rows({"b": 1, "a": 2}.keys(), VECTORS, None)[0] == ["b", "a"]
+
+
+@pytest.mark.parametrize(("api_key", "expected"), [(None, "admin-key"), ("", "")])
+def test_empty_api_key_is_not_replaced_by_that_of_the_environment(
+    monkeypatch: pytest.MonkeyPatch, api_key: str | None, expected: str
+) -> None:
+    monkeypatch.setenv("TIDEGATE_API_KEY", "admin-key")
+    with Client(URLS[0], api_key=api_key) as client:
+        assert client._cluster._credentials.api_key == expected

@@ -51,7 +51,7 @@ class Client:
     ) -> None:
         tls_ca = tls_ca or os.environ.get("TIDEGATE_TLS_CA")
         credentials = Credentials(
-            _parse_api_key(api_key or os.environ.get("TIDEGATE_API_KEY", "")),
+            _parse_api_key(os.environ.get("TIDEGATE_API_KEY", "") if api_key is None else api_key),
             Path(tls_ca).read_bytes() if tls_ca else None,
         )
         url_list = [url.strip() for url in urls.split(",")] if isinstance(urls, str) else urls
