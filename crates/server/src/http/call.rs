@@ -26,6 +26,7 @@ use crate::service::Service;
 
 /// An HTTP client cannot see that a URL has passed to another cluster, so the node checks for it.
 pub(crate) static CLUSTER_ID_HEADER: HeaderName = HeaderName::from_static("tidegate-cluster-id");
+pub(crate) static NODE_ID_HEADER: HeaderName = HeaderName::from_static("tidegate-node-id");
 
 /// The one parameter of a request's path.
 pub(super) struct PathParameter(pub String);
@@ -73,6 +74,7 @@ impl FromRequest<Arc<Service>> for Call {
         let (parts, body) = request.into_parts();
         let caller = service.authenticator.authenticate(&parts).await?;
         check_cluster_id(service, &parts.headers)?;
+        check_node_id(service, &parts.headers)?;
         Ok(Self {
             caller,
             method: parts.method,
@@ -217,6 +219,18 @@ fn check_cluster_id(service: &Service, headers: &HeaderMap) -> Result<(), Error>
     Err(Error::unavailable(format!(
         "the node does not belong to cluster {expected_id:016x}"
     )))
+}
+
+fn check_node_id(service: &Service, headers: &HeaderMap) -> Result<(), Error> {
+    match headers.get(&NODE_ID_HEADER) {
+        Some(value) if *value != service.node.get_state().node_id => {
+            Err(Error::unavailable(format!(
+                "the node is not {}",
+                quote(&String::from_utf8_lossy(value.as_bytes()))
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_no_body(body: &[u8]) -> Result<(), Error> {

@@ -30,7 +30,7 @@ use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 
-pub(crate) use self::call::CLUSTER_ID_HEADER;
+pub(crate) use self::call::{CLUSTER_ID_HEADER, NODE_ID_HEADER};
 pub(crate) use self::error::{HttpError, encode_error};
 pub(crate) use self::json::Json;
 pub(crate) use self::monitoring::{SUCCESS, create_readiness_error};

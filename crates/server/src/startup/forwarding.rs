@@ -43,6 +43,9 @@ impl StartupForwarder {
         operation: &Operation,
         request: Request,
     ) -> Option<Result<Response>> {
+        if request.headers().contains_key(&crate::http::NODE_ID_HEADER) {
+            return None;
+        }
         let (_permit, start_time) = (self.permits.try_acquire().ok()?, Instant::now());
         let (parts, body) = request.into_parts();
         let body = to_bytes(body, MAX_BODY_BYTES).await.ok()?;

@@ -463,3 +463,17 @@ async fn metrics_have_the_rows_and_requests_of_each_collection() {
         (Vec::new(), false)
     );
 }
+
+#[tokio::test]
+async fn request_for_another_node_is_refused() {
+    let node = TestNode::start().await;
+    let send_write = |node_id: &str| {
+        let request = node.create_request(Method::POST, WRITE);
+        let body = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+        Reply::receive(request.header("tidegate-node-id", node_id).json(&body))
+    };
+    let reply = send_write("r1").await;
+    reply.expect_error(503, "UNAVAILABLE", &["r1"]);
+    node.assert_no_rows().await;
+    send_write("r0").await.expect_success();
+}
