@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use tidegate_core::CollectionId;
+use tidegate_store::Snapshot;
 use tidegate_store::file::TEMPORARY_SUFFIX;
 
 use super::{
@@ -14,6 +15,7 @@ use super::{
 use crate::IndexSet;
 use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
+use crate::pipeline::tracked_index::TrackedIndex;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -40,14 +42,6 @@ fn save_collection(
     // The feed publishes the indexes for a `rebuild` request before its timestamp.
     let timestamp = pipeline.feed.get_received_timestamp();
     let indexes = pipeline.feed.collections.load().get(&id).map(Arc::clone);
-    let pin_snapshot = || {
-        let snapshot = engine.store.pin_latest();
-        let is_current =
-            pipeline.subscription.pin_retained().is_some() && snapshot.get_table(id).is_some();
-        is_current
-            .then_some(snapshot)
-            .ok_or(io::Error::from(io::ErrorKind::Interrupted))
-    };
     let row_count = (engine.store.pin_latest().get_table(id)).map(|table| table.get_row_count());
     let Some((indexes, row_count)) = indexes.zip(row_count) else {
         return Ok(());
@@ -71,7 +65,7 @@ fn save_collection(
             last_expiry_timestamp,
             // An image that is newer than a `rebuild` request would count as its result.
             timestamp: (!is_outdated).then_some(timestamp),
-            pin_snapshot: &pin_snapshot,
+            pin_snapshot: &|| pin_snapshot(engine, pipeline, id, index),
         };
         result = result.and(match index.image.update(&index.structure, &request) {
             Ok(true) if member == IndexSet::VECTORS && !is_outdated => {
@@ -81,6 +75,25 @@ fn save_collection(
         });
     }
     result
+}
+
+/// Pins the newest rows, or fails with [`io::ErrorKind::Interrupted`] if `index` no longer follows the
+/// collection `id`. Expired rows are not removed from such an index, and other rows reuse their slots.
+fn pin_snapshot(
+    engine: &EngineState,
+    pipeline: &Pipeline,
+    id: CollectionId,
+    index: &TrackedIndex,
+) -> io::Result<Snapshot> {
+    // The checks follow the pin, so that they cover every slot that was reused before it.
+    let snapshot = engine.store.pin_latest();
+    let is_current = pipeline.subscription.pin_retained().is_some()
+        && snapshot.get_table(id).is_some()
+        && (pipeline.feed.collections.load().get(&id))
+            .is_some_and(|indexes| indexes.iter().any(|other| std::ptr::addr_eq(other, index)));
+    is_current
+        .then_some(snapshot)
+        .ok_or(io::ErrorKind::Interrupted.into())
 }
 
 pub(crate) fn purge_files(engine: &EngineState) -> io::Result<()> {
@@ -155,4 +168,69 @@ fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::command::Operation;
+    use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
+    use tidegate_store::{Store, StoreOptions};
+
+    use super::*;
+    use crate::context::{EngineContext, EngineOptions};
+
+    #[test]
+    fn the_save_of_a_replaced_index_gets_no_later_rows() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut writer) = Store::open(directory.path(), StoreOptions::default()).unwrap();
+        let context = Arc::new(EngineContext::new(
+            EngineOptions::default(),
+            directory.path().join("indexes"),
+            Default::default(),
+        ));
+        let engine = EngineState {
+            pipeline: Arc::new(Pipeline::start(&store, &context)).into(),
+            store,
+            context,
+            catch_up: Default::default(),
+            file_lock: Default::default(),
+        };
+        let mut apply_operation = |operation| {
+            let command = Command {
+                request_id: None,
+                collection: "notes",
+                operation,
+            };
+            let mut results = writer.apply_batch(Timestamp(1), &[command.encode()]);
+            results.remove(0).unwrap()
+        };
+        let settings = CollectionSettings::new(2, Metric::L2);
+        let id = CollectionId(apply_operation(Operation::CreateCollection(settings)));
+        apply_operation(Operation::SetTextAttributes(vec!["title".into()]));
+        let pipeline = engine.pipeline.load();
+        let get_indexes = || Arc::clone(&pipeline.feed.collections.load()[&id]);
+        let indexes = get_indexes();
+        let find_error = |index: &TrackedIndex| {
+            let result = pin_snapshot(&engine, &pipeline, id, index);
+            result.err().map(|error| error.kind())
+        };
+        let text_index = indexes.text.as_deref().unwrap();
+        assert_eq!(find_error(text_index), None);
+
+        apply_operation(Operation::SetTextAttributes(vec!["body".into()]));
+        assert_eq!(find_error(text_index), Some(io::ErrorKind::Interrupted));
+        assert_eq!(find_error(&*indexes.attributes), None);
+
+        let current = get_indexes();
+        pipeline.feed.replace_indexes(id, &current, |timestamp| {
+            let snapshot = engine.store.pin_latest();
+            let collection = snapshot.get_table(id).unwrap().get_collection();
+            let mut updated =
+                current.start_attribute_replacement(&engine.context, collection, timestamp);
+            updated.attributes = updated.attribute_replacement.take().unwrap();
+            updated
+        });
+        let actual = find_error(&*indexes.attributes);
+        assert_eq!(actual, Some(io::ErrorKind::Interrupted));
+    }
 }
