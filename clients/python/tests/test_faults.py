@@ -25,9 +25,16 @@ def own_cluster(tmp_path: Path) -> Iterator[RunningCluster]:
 
 
 def get_leader_pid(cluster: RunningCluster) -> int:
-    with urllib.request.urlopen(f"{cluster.get_urls()[0]}/v1/status") as response:
-        leader_id = json.load(response)["leader_id"]
-    return next(int(node["pid"]) for node in cluster.nodes if node["id"] == leader_id)
+    """Return the leader's process id, after any election that is in progress."""
+    pids = {node["id"]: int(node["pid"]) for node in cluster.nodes}
+    deadline = time.monotonic() + TIMEOUT_MS / 1000
+    while True:
+        with urllib.request.urlopen(f"{cluster.get_urls()[0]}/v1/status") as response:
+            leader_id = json.load(response).get("leader_id")
+        if leader_id in pids:
+            return pids[leader_id]
+        assert time.monotonic() < deadline, "the cluster has no leader"
+        time.sleep(0.02)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import http from "node:http";
 import net from "node:net";
 import { tmpdir } from "node:os";
@@ -118,9 +118,21 @@ async function fetchStatus(url: string): Promise<Record<string, unknown>> {
   return (await (await fetch(`${url}/v1/status`)).json()) as Record<string, unknown>;
 }
 
+function hasRunningThread(pid: number): boolean {
+  return readdirSync(`/proc/${pid}/task`).some((thread) => {
+    try {
+      return !readFileSync(`/proc/${pid}/task/${thread}/status`, "utf8").includes("State:\tT");
+    } catch {
+      return false; // The thread has exited since it was listed.
+    }
+  });
+}
+
 export async function runWhilePaused(nodes: TestNode[], run: () => Promise<void>): Promise<void> {
   for (const { pid } of nodes) process.kill(pid, "SIGSTOP");
   try {
+    // SIGSTOP takes effect asynchronously.
+    await waitUntil(() => !nodes.some(({ pid }) => hasRunningThread(pid)));
     await run();
   } finally {
     for (const { pid } of nodes) process.kill(pid, "SIGCONT");

@@ -118,7 +118,13 @@ async fn check_schedule(
         minimum_duration: Duration::ZERO,
         is_verbose: false,
     };
-    assert_passed(&run_faults(cluster, workload, schedule, directory.path()).await?);
+    let outcome = run_faults(cluster, workload, schedule, directory.path()).await?;
+    if !outcome.has_passed() {
+        let directory = directory.keep();
+        outcome.history.save(&directory.join("history"))?;
+        println!("the nodes' logs and the history are in {directory:?}");
+    }
+    assert_passed(&outcome);
     Ok(())
 }
 

@@ -143,7 +143,7 @@ pub(super) fn check_search(
     if search.is_exact || worst_score.is_none() {
         report.add_to_statistic("searches_checked_exhaustively", 1);
         if let Some((row, _)) = missed.next() {
-            let reason = format!("{row:?} belongs among the {} hits", hits.len());
+            let reason = format!("{row:?} belongs among {hits:?} of {search:?}");
             snapshot.reject(Promise::Eligibility, reason, report);
         }
         return;

@@ -138,7 +138,7 @@ pub(super) fn check_text_search(
     if let Some((promise, row)) = violation {
         snapshot.reject(
             promise,
-            format!("{row:?} belongs among the {} hits", hits.len()),
+            format!("{row:?} belongs among {hits:?} of {search:?}"),
             report,
         );
     }

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -14,7 +15,7 @@ use serde_json::{Map, Value};
 use tidegate_client::CredentialArgs;
 
 use crate::transport::{Endpoint, Method};
-use crate::wait::wait_until;
+use crate::wait::{PROGRESS_TIMEOUT, wait_until};
 
 const LOG_TAIL_LINES: usize = 15;
 const INDEX_NODE_FLAG: &str = "--index-node";
@@ -253,9 +254,20 @@ impl Node {
         self.wait_for_exit().await
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and blocks until every thread has stopped, which the signal does not wait for.
+    ///
+    /// # Panics
+    ///
+    /// If a thread still runs after [`PROGRESS_TIMEOUT`].
     pub fn pause(&mut self) {
         self.send_signal(Signal::SIGSTOP);
+        let deadline = Instant::now() + PROGRESS_TIMEOUT;
+        while let Some(pid) = self.get_live_pid()
+            && has_running_thread(pid)
+        {
+            assert!(Instant::now() < deadline, "process {pid} has not stopped");
+            std::thread::sleep(Duration::from_millis(1));
+        }
         self.is_paused = !self.is_stopped();
     }
 
@@ -328,6 +340,17 @@ impl Node {
         .await?;
         self.check_process()
     }
+}
+
+/// Returns whether a thread of the process `pid` has neither stopped nor exited.
+fn has_running_thread(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task"))
+        .into_iter()
+        .flatten();
+    // A thread can exit after it was listed.
+    threads
+        .flat_map(|thread| fs::read_to_string(thread?.path().join("status")))
+        .any(|status| !status.contains("State:\tT") && !status.contains("State:\tZ"))
 }
 
 impl Drop for Node {

@@ -304,20 +304,16 @@ impl Runner {
     }
 
     /// Copies the directories of `victims` while they are paused, for a later rollback.
-    async fn save_copies(&mut self, victims: &[usize]) -> Result<()> {
+    fn save_copies(&mut self, victims: &[usize]) -> Result<()> {
         for &index in victims {
-            self.save_copy(index, &self.get_copy_directory(index))
-                .await?;
+            self.save_copy(index, &self.get_copy_directory(index))?;
         }
         Ok(())
     }
 
-    pub(super) async fn save_copy(&mut self, index: usize, destination: &Path) -> Result<()> {
+    pub(super) fn save_copy(&mut self, index: usize, destination: &Path) -> Result<()> {
         self.cluster.nodes[index].pause();
-        // SIGSTOP takes effect after each thread's current system call, so a file may still vanish.
-        let source = self.get_data_directory(index);
-        let copy = async || disk::copy_directory(&source, destination);
-        crate::wait::wait_until("a copy of the directory", copy).await?;
+        disk::copy_directory(&self.get_data_directory(index), destination)?;
         self.cluster.nodes[index].resume();
         Ok(())
     }
@@ -328,7 +324,7 @@ impl Runner {
             .iter()
             .any(|&index| !self.get_copy_directory(index).exists());
         if is_rollback && (lacks_copy || self.rng.random()) {
-            self.save_copies(victims).await?;
+            self.save_copies(victims)?;
             self.workload.wait_for_progress(20).await?;
         }
         self.restore_directories(victims, is_rollback).await
@@ -470,7 +466,7 @@ impl Runner {
         // Killing the lagging nodes would make them recovering voters, which hides a missing rule.
         self.cluster.isolate_nodes(lagging).await?;
         if is_rollback {
-            self.save_copies(damaged).await?;
+            self.save_copies(damaged)?;
         }
         self.workload.wait_for_progress(50).await?;
         let intact = Vec::from_iter(

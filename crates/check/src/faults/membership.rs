@@ -103,7 +103,7 @@ impl Runner {
         for index in 0..self.cluster.replica_count {
             let [first, latest] =
                 [Image::First, Image::Latest].map(|image| self.get_image_directory(index, image));
-            self.save_copy(index, &latest).await?;
+            self.save_copy(index, &latest)?;
             if !first.exists() {
                 super::disk::copy_directory(&latest, &first)?;
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
-use tidegate_check::cluster::{ClusterOptions, Node};
+use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
 use tidegate_client::proto::{Upsert, WriteRequest};
@@ -37,17 +37,6 @@ fn start_upserts(client: &Client, keys: std::ops::Range<u64>) -> JoinHandle<Resu
         "/write",
         build_upserts(keys.map(|key| (key, key))),
     )
-}
-
-/// Returns once every thread has stopped, which the signal does not wait for.
-async fn pause_node(node: &mut Node) -> Result<()> {
-    node.pause();
-    wait_until("the node to stop", async || {
-        let statuses = read_thread_statuses(node.description.pid)?;
-        ensure!(statuses.iter().all(|status| status.contains("State:\tT")));
-        Ok(())
-    })
-    .await
 }
 
 async fn count_rows(client: &Client) -> Result<Value> {
@@ -112,7 +101,7 @@ async fn check_rows_stay_deleted(
 async fn a_paused_follower_restores_no_row() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    pause_node(&mut fixture.cluster.nodes[follower]).await?;
+    fixture.cluster.nodes[follower].pause();
     // The last write is staged, and exceeds the socket buffers.
     check_rows_stay_deleted(fixture, follower, leader, 6_000).await
 }
@@ -121,7 +110,7 @@ async fn a_paused_follower_restores_no_row() -> Result<()> {
 async fn a_paused_leader_restores_no_row() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    pause_node(&mut fixture.cluster.nodes[leader]).await?;
+    fixture.cluster.nodes[leader].pause();
     check_rows_stay_deleted(fixture, leader, follower, 10).await
 }
 
@@ -129,7 +118,7 @@ async fn a_paused_leader_restores_no_row() -> Result<()> {
 async fn a_paused_index_node_restores_no_row() -> Result<()> {
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
-    pause_node(&mut fixture.cluster.nodes[1]).await?;
+    fixture.cluster.nodes[1].pause();
     check_rows_stay_deleted(fixture, 1, 0, 10).await
 }
 
@@ -149,7 +138,7 @@ async fn a_paused_node_neither_deletes_nor_creates_a_collection_again() -> Resul
     let creation = (Method::PUT, json!({"dimension": DIMENSION, "metric": "l2"}));
     for (delayed, later) in [(&deletion, &creation), (&creation, &deletion)] {
         let (leader, follower) = fixture.find_roles().await?;
-        pause_node(&mut fixture.cluster.nodes[follower]).await?;
+        fixture.cluster.nodes[follower].pause();
         let request = start_request(
             &fixture.clients[follower],
             delayed.0.clone(),
@@ -173,7 +162,7 @@ async fn a_paused_node_neither_deletes_nor_creates_a_collection_again() -> Resul
 async fn a_delayed_write_applies_unless_it_conflicts() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    pause_node(&mut fixture.cluster.nodes[follower]).await?;
+    fixture.cluster.nodes[follower].pause();
     let upsert = start_upserts(&fixture.clients[follower], 0..1);
     let delete = json!({"delete_filter": {"version": 1}});
     let delete = start_request(&fixture.clients[follower], Method::POST, "/write", delete);
@@ -228,7 +217,7 @@ async fn check_upsert_fails(mut fixture: Fixture, upsert: JoinHandle<Result<Repl
 async fn check_restarted_leader(is_killed: bool, clock_jump_ms: i64) -> Result<()> {
     let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    pause_node(&mut fixture.cluster.nodes[follower]).await?;
+    fixture.cluster.nodes[follower].pause();
     let upsert = start_upserts(&fixture.clients[follower], 0..1);
     for index in (0..3).filter(|&index| index != follower) {
         let faults = json!({"clock_offset_ms": clock_jump_ms});

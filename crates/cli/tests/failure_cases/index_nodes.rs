@@ -79,7 +79,7 @@ async fn a_get_with_on_lag_fail_does_not_wait_for_a_silent_log_node() -> Result<
     client
         .call_until_success(Method::POST, "/get", get.clone())
         .await?;
-    pause_log_nodes(&mut fixture).await?;
+    pause_log_nodes(&mut fixture);
     check_prompt_refusal(&client, "/get", get).await
 }
 
@@ -90,7 +90,7 @@ async fn a_strong_search_with_on_lag_fail_ends_once_the_node_is_cut_off() -> Res
     client
         .call_until_success(Method::POST, "/search", build_strong_search())
         .await?;
-    pause_log_nodes(&mut fixture).await?;
+    pause_log_nodes(&mut fixture);
     check_prompt_refusal(&client, "/search", build_strong_search()).await
 }
 
@@ -118,19 +118,9 @@ fn build_strong_search() -> Value {
     search
 }
 
-/// SIGSTOP takes effect asynchronously, so this waits until every thread has stopped.
-async fn pause_log_nodes(fixture: &mut Fixture) -> Result<()> {
+fn pause_log_nodes(fixture: &mut Fixture) {
     let log_nodes = &mut fixture.cluster.nodes[..=LOG_NODE];
     log_nodes.iter_mut().for_each(|node| node.pause());
-    wait_until("the log nodes to stop", async || {
-        for node in log_nodes.iter() {
-            for status in read_thread_statuses(node.description.pid)? {
-                ensure!(status.contains("State:\tT"), "{status}");
-            }
-        }
-        Ok(())
-    })
-    .await
 }
 
 /// Checks that a read gets `NOT_READY` within 4 s.
