@@ -61,6 +61,34 @@ fn a_damaged_row_never_outvotes_the_intact_one() {
     assert_states_are_reached(arguments, &["disputes"]);
 }
 
+fn assert_scenario_passes(scenario: &str, replica_count: u32) {
+    for seed in 1..=3 {
+        let arguments = format!("--scenario={scenario} --replicas={replica_count} --seed={seed}");
+        let (has_passed, output) = run_simulation(&arguments);
+        assert!(has_passed, "simulate {arguments}:\n{output}");
+    }
+}
+
+#[test]
+fn a_minority_that_does_not_hear_the_leader_cannot_depose_it() {
+    assert_scenario_passes("partitioned-minority", 5);
+}
+
+#[test]
+fn a_leader_on_a_slow_link_hands_over() {
+    assert_scenario_passes("slow-leader", 3);
+}
+
+#[test]
+fn the_leader_stays_when_all_links_are_slow() {
+    assert_scenario_passes("slow-links", 3);
+}
+
+#[test]
+fn a_returning_follower_pulls_from_its_zone() {
+    assert_scenario_passes("returning-follower", 5);
+}
+
 #[test]
 fn the_seed_determines_the_history() {
     let [first, second, other] = [7, 7, 8].map(|seed| {

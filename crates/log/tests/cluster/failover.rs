@@ -1,4 +1,4 @@
-//! Replacing a lost or slow leader, and keeping a healthy one.
+//! Replacing a lost or stalled leader. The simulation checks that a healthy one stays.
 
 use std::time::{Duration, Instant};
 
@@ -12,53 +12,6 @@ fn delay_messages(node: &Node, delay_ms: u64) {
         peer_delay: Duration::from_millis(delay_ms),
         ..LogFaults::default()
     });
-}
-
-async fn assert_term_is_stable(node: &Node) {
-    let term = node.get_log().get_status().term;
-    let end = Instant::now() + 2 * OBSERVATION_PERIOD;
-    while Instant::now() < end {
-        node.upsert("a").await;
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    assert_eq!(node.get_log().get_status().term, term);
-}
-
-#[tokio::test]
-async fn a_minority_that_does_not_hear_the_leader_cannot_depose_it() {
-    let cluster = Cluster::start(5, |_| {}).await;
-    let order = cluster.order_by_leadership().await;
-    for &index in &order[1..3] {
-        cluster.nodes[index].block_peers([order[0]]);
-    }
-    assert_term_is_stable(&cluster.nodes[order[0]]).await;
-    assert!(!cluster.nodes[order[1]].get_log().is_cut_off());
-}
-
-#[tokio::test]
-async fn a_leader_on_a_slow_link_hands_over() {
-    let cluster = Cluster::start(3, |_| {}).await;
-    let order = cluster.order_by_leadership().await;
-    // Well within the lease, so only the comparison with its peers reveals it.
-    delay_messages(&cluster.nodes[order[0]], 60);
-    let log = cluster.nodes[order[1]].get_log();
-    let is_replaced = || {
-        log.get_leader()
-            .is_some_and(|leader| leader as usize != order[0])
-    };
-    wait_until("another leader", is_replaced).await;
-    assert_term_is_stable(&cluster.nodes[order[1]]).await;
-}
-
-#[tokio::test]
-async fn the_leader_stays_when_all_links_are_slow() {
-    let cluster = Cluster::start(3, |_| {}).await;
-    cluster
-        .nodes
-        .iter()
-        .for_each(|node| delay_messages(node, 60));
-    cluster.nodes[0].upsert("a").await;
-    assert_term_is_stable(&cluster.nodes[0]).await;
 }
 
 #[tokio::test]

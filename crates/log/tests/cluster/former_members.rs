@@ -1,6 +1,7 @@
 //! Seeds that name removed members, and disks from before a membership change.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidegate_core::ErrorCode;
@@ -615,7 +616,7 @@ async fn the_advice_for_a_stopped_voter_beside_a_reused_url_keeps_the_quorum() {
 }
 
 /// Forwards each connection of `listener` to the node at `url`.
-async fn serve_alias(listener: TcpListener, url: String) {
+async fn serve_alias(listener: Arc<TcpListener>, url: String) {
     while let Ok((mut client, _)) = listener.accept().await {
         let address = url.trim_start_matches("http://").to_owned();
         tokio::spawn(async move {
@@ -629,15 +630,17 @@ async fn serve_alias(listener: TcpListener, url: String) {
 #[tokio::test]
 async fn a_rebooted_node_waits_for_a_seed_that_was_an_alias_of_a_voter() {
     let mut cluster = Cluster::start(2, |_| {}).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = Arc::new(TcpListener::bind("127.0.0.1:0").await.unwrap());
     let alias_url = format!("http://{}", listener.local_addr().unwrap());
-    let alias = tokio::spawn(serve_alias(listener, cluster.nodes[1].get_url()));
+    let alias = tokio::spawn(serve_alias(listener.clone(), cluster.nodes[1].get_url()));
     cluster.nodes[0].config.seed_urls = vec![alias_url.clone()];
     reboot_nodes(&cluster.nodes);
     cluster.nodes[0].upsert("a").await;
     cluster.wait_until_converged().await;
     alias.abort();
     alias.await.unwrap_err();
+    // The port stays bound, or a node of another test could take it and answer for the seed.
+    tokio::spawn(async move { while listener.accept().await.is_ok() {} });
     reboot_nodes(&cluster.nodes);
     assert!(cluster.nodes[0].try_upsert("b").await.is_err());
     cluster.nodes[0].wait_for_cause_text(&alias_url).await;

@@ -1,17 +1,19 @@
 //! Founders that return to the disks and the seeds that they had before their cluster grew.
 
+use std::time::Duration;
+
 use tidegate_log::{LogConfig, LogFaults};
 
 use crate::growth::{grow_cluster, grow_from_two_to_five};
 use crate::harness::*;
 
 /// Stops all nodes, and starts the founders with their disks and seeds from before the growth.
-fn restore_founders(cluster: &mut Cluster, founder_count: usize) {
+fn restore_founders(cluster: &mut Cluster, founder_count: usize, discovery_period: Duration) {
     cluster.nodes.iter().for_each(Node::stop);
     for founder in &mut cluster.nodes[..founder_count] {
         let seed_count = if founder_count == 1 { 0 } else { founder_count };
         founder.config.seed_urls.truncate(seed_count);
-        founder.config.peer_discovery_period = LogConfig::DEFAULT_PEER_DISCOVERY_PERIOD;
+        founder.config.peer_discovery_period = discovery_period;
         founder.roll_back_directory();
         founder.erase_flush_record();
         founder.start();
@@ -25,7 +27,9 @@ async fn grow_from_one_to_three() -> Cluster {
 }
 
 async fn assert_founders_wait_for_late_peers(mut cluster: Cluster, founder_count: usize) {
-    restore_founders(&mut cluster, founder_count);
+    assert!(LogConfig::DEFAULT_PEER_DISCOVERY_PERIOD > OBSERVATION_PERIOD);
+    // The peers connect within this period, however long their start takes.
+    restore_founders(&mut cluster, founder_count, TIMEOUT);
     let (founders, added) = cluster.nodes.split_at(founder_count);
     assert!(founders[0].try_upsert("alone").await.is_err());
     added.iter().for_each(Node::start);
@@ -46,7 +50,7 @@ async fn two_restored_founders_wait_for_peers_that_connect_late() {
 #[tokio::test]
 async fn a_restored_sole_voter_waits_for_a_peer_that_has_connected_but_does_not_answer() {
     let mut cluster = grow_from_one_to_three().await;
-    restore_founders(&mut cluster, 1);
+    restore_founders(&mut cluster, 1, LogConfig::DEFAULT_PEER_DISCOVERY_PERIOD);
     let (founder, added) = (&cluster.nodes[0], &cluster.nodes[1..]);
     // This drops every message after the greetings.
     founder.block_peers(1..3);

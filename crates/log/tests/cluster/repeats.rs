@@ -70,7 +70,10 @@ async fn a_repeat_of_a_write_or_of_a_staged_part_logs_no_rows() {
     let request_id = Uuid::now_v7();
     let first_copy = add_request_id(&encode_write(&["first-copy"], &[]), request_id);
     let expected = submit_command(leader, &first_copy).await.unwrap();
-    assert!(has_logged(leader, "first-copy"));
+    // Any two nodes can commit an entry before the third has written it, even if that is the leader.
+    for node in [leader, follower] {
+        wait_until("the first copy", || has_logged(node, "first-copy")).await;
+    }
     let changes = RowChanges {
         conditional_deletes: vec![MARKER],
         ..RowChanges::default()

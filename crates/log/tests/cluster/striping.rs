@@ -81,16 +81,9 @@ async fn a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower() {
     relay.stop();
     commit_on_others("stopped").await;
 
-    let count_leader_bytes = || cluster.nodes[order[0]].get_log().get_status().sent_bytes;
     for round in 0..16 {
         commit_on_others(&round.to_string()).await;
     }
-    let initial_bytes = count_leader_bytes();
     relay.start();
     cluster.wait_until_converged().await;
-    let missed_bytes = 18 * encode_large_write("a").len() as u64;
-    assert!(
-        count_leader_bytes() - initial_bytes < missed_bytes / 2,
-        "the follower did not pull from its zone"
-    );
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidegate_log::host::{self, Simulator, Socket};
-use tidegate_log::{LogFaults, ReplicaId};
+use tidegate_log::{LogConfig, LogFaults, ReplicaId};
 use tidegate_store::Snapshot;
 
 use crate::node::{self, Node};
@@ -54,6 +54,8 @@ pub struct Machine {
     pub node: Option<Rc<Node>>,
     pub log_faults: LogFaults,
     pub indexing_delay: Duration,
+    /// Changes the settings of the log at each start.
+    pub configure: Option<fn(&mut LogConfig)>,
 }
 
 /// The machines, by replica. Clones share them.

@@ -21,6 +21,7 @@ mod cluster;
 mod faults;
 mod history;
 mod node;
+mod scenarios;
 mod transfer;
 mod workload;
 
@@ -37,6 +38,7 @@ use rand::rngs::StdRng;
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::history::History;
+use crate::scenarios::{Scenario, run_scenario};
 
 /// How long a cluster with no faults may take to elect a leader and bring every replica up to date.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -74,6 +76,9 @@ struct Arguments {
     /// Let every disk be lost or rolled back at once, which the promises do not cover.
     #[arg(long)]
     lose_all_disks: bool,
+    /// Run this script for one seed, instead of random faults.
+    #[arg(long, value_enum, conflicts_with = "seed_count")]
+    scenario: Option<Scenario>,
     /// Print each fault and the state of the replicas before it.
     #[arg(long)]
     verbose: bool,
@@ -153,6 +158,9 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
     let _clock_guard = mad_turmoil::time::SimClocksGuard::init();
 
     let mut cluster = Cluster::start(directory.path(), arguments.replicas, arguments.seed);
+    if let Some(scenario) = arguments.scenario {
+        return run_scenario(&mut cluster, scenario).map(|()| "the scenario".into());
+    }
     let history = Rc::new(RefCell::new(History::default()));
     let workload = workload::start_workload(
         &mut cluster,

@@ -200,7 +200,7 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         url: urls[replica as usize].clone(),
         zone: format!("zone{}", replica % 3),
     };
-    let config = LogConfig {
+    let mut config = LogConfig {
         // The default would end most recoveries from reports only after the next fault.
         peer_discovery_period: Duration::ZERO,
         seed_urls: urls,
@@ -209,6 +209,9 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         outage_retention_bytes: 0,
         ..LogConfig::new(directory.join("log"), member)
     };
+    if let Some(configure) = machine.borrow().configure {
+        configure(&mut config);
+    }
     let log = ReplicatedLog::start(config, writer)?;
     let indexed = Arc::new(Mutex::new(store.pin_latest()));
     let source = Source {

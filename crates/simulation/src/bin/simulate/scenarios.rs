@@ -1,0 +1,169 @@
+//! Scripted runs whose checks hold only while no thread stalls, and so need a simulated clock.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use tidegate_core::Command;
+use tidegate_core::command::{Operation, Upsert, Write};
+use tidegate_log::{LogConfig, LogStatus, ReplicaId};
+
+use crate::RECOVERY_TIMEOUT;
+use crate::cluster::{Cluster, Nodes, get_host_name};
+use crate::history::{COLLECTION, History};
+use crate::workload::start_workload;
+
+/// Several election timeouts.
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
+/// Well within the lease, so only the comparison with its peers reveals a slow leader.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(60);
+const MISSED_WRITE_COUNT: usize = 18;
+
+/// A fault, and the expected reaction to it.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Scenario {
+    /// A minority that does not hear the leader cannot depose it.
+    PartitionedMinority,
+    /// A leader on a slow link hands over, and its successor stays.
+    SlowLeader,
+    /// The leader stays when all links are slow.
+    SlowLinks,
+    /// A follower gets most of the entries that it has missed from its zone, not from the leader.
+    ReturningFollower,
+}
+
+/// Runs `scenario` on the new `cluster`, beside the workload.
+pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Result {
+    let nodes = cluster.nodes.clone();
+    let replicas = 0..nodes.get_count();
+    (cluster.simulation).set_max_message_latency(Duration::from_millis(1));
+    for replica in replicas.clone() {
+        nodes.get_machine(replica).borrow_mut().configure = Some(|config| {
+            config.member.zone = "one".into();
+            config.retention_bytes = LogConfig::DEFAULT_RETENTION_BYTES;
+        });
+    }
+    let history = Rc::new(RefCell::new(History::default()));
+    let workload = start_workload(cluster, history.clone(), nodes.get_count());
+    cluster.run_until("founding", RECOVERY_TIMEOUT, |nodes| {
+        workload.has_started() && nodes.are_all_voting()
+    })?;
+    let leader = get_status(&nodes, 0).leader.ok_or("there is no leader")?;
+    let followers = Vec::from_iter(replicas.clone().filter(|&replica| replica != leader));
+    let delay_messages = |replica| {
+        nodes
+            .get_machine(replica)
+            .borrow_mut()
+            .log_faults
+            .peer_delay = SLOW_LINK_DELAY
+    };
+    match scenario {
+        Scenario::PartitionedMinority => {
+            for &replica in &followers[..followers.len() / 2] {
+                let faults = &mut nodes.get_machine(replica).borrow_mut().log_faults;
+                (faults.blocked_inbound, faults.blocked_outbound) =
+                    ([leader].into(), [leader].into());
+            }
+            check_term_is_stable(cluster, leader, &history)?;
+            let node = nodes.get_node(followers[0]).expect("the follower runs");
+            if node.log.is_cut_off() {
+                return Err("a follower that reaches the other followers is cut off".into());
+            }
+            Ok(())
+        }
+        Scenario::SlowLeader => {
+            delay_messages(leader);
+            cluster.run_until("the handover", RECOVERY_TIMEOUT, |nodes| {
+                let current = get_status(nodes, followers[0]).leader;
+                current.is_some_and(|current| current != leader)
+            })?;
+            check_term_is_stable(cluster, followers[0], &history)
+        }
+        Scenario::SlowLinks => {
+            replicas.for_each(delay_messages);
+            check_term_is_stable(cluster, leader, &history)
+        }
+        Scenario::ReturningFollower => {
+            workload.stop();
+            check_follower_pulls_from_zone(cluster, leader, followers[0])
+        }
+    }
+}
+
+fn get_status(nodes: &Nodes, replica: ReplicaId) -> LogStatus {
+    let node = nodes.get_node(replica).expect("the replica runs");
+    node.log.get_status()
+}
+
+/// Fails unless `observer` keeps its term for [`OBSERVATION_PERIOD`], while writes commit in each second.
+fn check_term_is_stable(
+    cluster: &mut Cluster,
+    observer: ReplicaId,
+    history: &RefCell<History>,
+) -> turmoil::Result {
+    let expected = get_status(&cluster.nodes, observer).term;
+    for _ in 0..OBSERVATION_PERIOD.as_secs() {
+        let write_count = history.borrow().count_acknowledged_writes();
+        cluster.run_for(Duration::from_secs(1))?;
+        let actual = get_status(&cluster.nodes, observer).term;
+        if actual != expected {
+            return Err(format!("the term rose from {expected} to {actual}").into());
+        }
+        if history.borrow().count_acknowledged_writes() == write_count {
+            return Err("no write has committed for 1 s".into());
+        }
+    }
+    Ok(())
+}
+
+fn check_follower_pulls_from_zone(
+    cluster: &mut Cluster,
+    leader: ReplicaId,
+    follower: ReplicaId,
+) -> turmoil::Result {
+    cluster.simulation.crash(get_host_name(follower));
+    cluster.nodes.get_machine(follower).borrow_mut().node = None;
+    let node = cluster.nodes.get_node(leader).expect("the leader runs");
+    let mut missed_bytes = 0;
+    for round in 0..MISSED_WRITE_COUNT {
+        let (log, command) = (node.log.clone(), encode_large_write(round));
+        missed_bytes += command.len() as u64;
+        node.start_task(async move {
+            let deadline = Instant::now() + RECOVERY_TIMEOUT;
+            log.propose(command.into(), deadline)
+                .await
+                .expect("the write commits");
+        });
+        cluster.run_until("a large write", RECOVERY_TIMEOUT, |_| {
+            node.has_row(&format_large_id(round, 0))
+        })?;
+    }
+    let initial_bytes = node.log.get_status().sent_bytes;
+    cluster.simulation.bounce(get_host_name(follower));
+    cluster.run_until("the catch-up", RECOVERY_TIMEOUT, |nodes| {
+        nodes.are_all_voting() && nodes.get_common_snapshot().is_some()
+    })?;
+    let sent_bytes = node.log.get_status().sent_bytes - initial_bytes;
+    if sent_bytes >= missed_bytes / 2 {
+        return Err(format!("the leader sent {sent_bytes} of {missed_bytes} missed bytes").into());
+    }
+    Ok(())
+}
+
+fn format_large_id(round: usize, row: usize) -> String {
+    format!("{round}-{row:0240}")
+}
+
+/// Returns a write of about 500 KB.
+fn encode_large_write(round: usize) -> Vec<u8> {
+    let ids = Vec::from_iter((0..2000).map(|row| format_large_id(round, row)));
+    let command = Command {
+        request_id: None,
+        collection: COLLECTION,
+        operation: Operation::Write(Write {
+            upserts: ids.iter().map(|id| Upsert::new(id, &[0.0], "{}")).collect(),
+            ..Write::default()
+        }),
+    };
+    command.encode()
+}

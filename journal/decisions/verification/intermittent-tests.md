@@ -1,0 +1,29 @@
+# Tests that failed now and then
+
+Four runs of CI in a row each failed in another test. A developer (a model) then repeated the suite on oversubscribed cores, in part with a preloaded library that
+delayed random threads at their system calls, by up to 900 ms. [Earlier failures](parallel-ci.md#failures-of-the-parallel-run) and
+[one more product bug](../../bugs/damaged-deleted-row-stops-node.md) have their own entries.
+
+## The product was wrong
+
+| Test | Cause |
+|---|---|
+| Any run of `faults_quick`, with a violation in a text search or a count | [The save of a replaced index](../../bugs/replaced-index-saves-wrong-rows.md) |
+
+A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
+
+## The test was wrong
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_repeat_of_a_write_or_of_a_staged_part_logs_no_rows` | The followers can commit an entry before the leader has written it. | It waits until the leader and the follower have the entry in their files. |
+| `a_rebooted_node_waits_for_a_seed_that_was_an_alias_of_a_voter` | It released the alias's port. A node of another test took it, and a seed of another cluster is not awaited. In one network with few ports, 18 of 150 runs failed; in separate networks, none of 300. The rejoin rule has no hole here. | The port stays bound. |
+| `a_minority_that_does_not_hear_the_leader_cannot_depose_it`, `a_leader_on_a_slow_link_hands_over`, `the_leader_stays_when_all_links_are_slow` | They required one term for 4 s, but a leader whose thread stalls for about 150 ms is rightly replaced. | They run on the simulated clock (`simulate --scenario`), with the same faults and periods, for three seeds. |
+| `a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower` | Its last check counted the leader's bytes. The leader rightly sends the entries itself while the relays are 100 ms late, and it can be replaced. | That check is now `a_returning_follower_pulls_from_its_zone`, on the simulated clock, with the same sizes and limit. |
+| `two_restored_founders_wait_for_peers_that_connect_late`, and its twin for a sole voter | The peers had 2 s to start before the discovery period ended. | The period outlasts the test, which also asserts that the default covers its wait. |
+| The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
+
+## The same patterns elsewhere
+
+- SIGSTOP takes effect later than `kill` returns. `Node::pause` and the TypeScript tests now wait until every thread has stopped, as two tests already did.
+- The Python tests asked once for the leader, and now wait for the end of an election.
