@@ -256,7 +256,7 @@ impl<'a> WritePlan<'a> {
             let scan = preparation
                 .scan
                 .take()
-                .unwrap_or_else(|| FilterScan::start(table, matcher, registry));
+                .unwrap_or_else(|| FilterScan::start(table, matcher, Duration::MAX, registry));
             scan.delete_matches(table, matcher, timestamp);
             // A replay can precede the indexes, and then scans every slot.
             scan_cost_bytes =

@@ -104,6 +104,7 @@ impl Preparation {
         may_update: bool,
         registry: &PinRegistry,
     ) -> Result<StagingProgress> {
+        let step_budget = budget;
         let Some(filters) = self.poll_filters(&parts[0], version)? else {
             return Ok(StagingProgress::Blocked);
         };
@@ -145,10 +146,10 @@ impl Preparation {
             self.scope_offset = self.scope_results.len();
         }
         if let Some(matcher) = &filters.delete_filter {
-            let start_scan = || FilterScan::start(table, matcher, registry);
-            self.scan
-                .get_or_insert_with(start_scan)
-                .test_slots(table, matcher, &mut budget);
+            let start_scan = || FilterScan::start(table, matcher, step_budget, registry);
+            let scan = self.scan.get_or_insert_with(start_scan);
+            scan.retry_indexes(table, matcher, step_budget, registry);
+            scan.test_slots(table, matcher, &mut budget);
         }
         Ok(if budget.is_zero() {
             StagingProgress::Incomplete

@@ -536,3 +536,47 @@ fn the_cost_of_a_filter_includes_its_lookups_in_arrays() {
     let snapshot = store.pin_latest();
     assert_eq!(snapshot.estimate_write_cost(COLLECTION, &changes), None);
 }
+
+/// Proposes the first [`Self::CANDIDATE_COUNT`] slots for any filter, and counts how often it did.
+#[derive(Default)]
+struct CountingIndex(std::sync::atomic::AtomicUsize);
+
+impl CountingIndex {
+    const CANDIDATE_COUNT: u32 = 20_000;
+}
+
+impl tidegate_store::ChangeListener for CountingIndex {
+    fn on_changes(&self, _: &tidegate_store::ChangeBatch) {}
+
+    fn on_reset(&self) {}
+
+    fn select_slots(
+        &self,
+        _: tidegate_core::CollectionId,
+        _: &tidegate_filter::Filter,
+        max_count: usize,
+    ) -> Option<Vec<tidegate_store::Slot>> {
+        (Self::CANDIDATE_COUNT as usize <= max_count).then(|| {
+            self.0.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            Vec::from_iter((0..Self::CANDIDATE_COUNT).map(tidegate_store::Slot))
+        })
+    }
+}
+
+#[test]
+fn a_step_lists_no_more_candidates_than_its_budget_covers() {
+    let (store, mut writer) = Store::open_in_memory();
+    create_rows(&mut writer, CountingIndex::CANDIDATE_COUNT, 2);
+    upsert_rows(&mut writer, 100_000..130_000, 2, 2);
+    let index = Arc::new(CountingIndex::default());
+    let _subscription = store.subscribe(index.clone());
+    let changes = create_changes(Some(r#"{"value":1}"#), &[]);
+    apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
+    for (budget_us, expected_count) in [(125, 0), (300, 1), (4000, 1)] {
+        run_step(&mut writer, 1, budget_us);
+        let selection_count = index.0.load(std::sync::atomic::Ordering::Relaxed);
+        assert_eq!(selection_count, expected_count, "{budget_us} us");
+    }
+    let outcome = execute_command(&mut writer, &encode_commit(1, 1)).unwrap();
+    assert_eq!(outcome.deleted_count, Some(CountingIndex::CANDIDATE_COUNT));
+}

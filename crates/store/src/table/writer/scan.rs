@@ -35,17 +35,30 @@ struct MatchedVersion {
 pub(crate) struct FilterScan {
     untested_range: Range<u32>,
     untested_slots: VecDeque<Slot>,
+    /// The limit with which the indexes were asked.
+    max_candidate_count: usize,
     /// One list for each step. One growing array would pause the writer to copy itself.
     matches: Vec<Vec<MatchedVersion>>,
     /// The sum of the capacities of those lists.
     match_capacity: usize,
 }
 
+/// Returns how many candidates a step of `budget` may list.
+fn compute_max_candidates(budget: Duration) -> usize {
+    (budget.as_nanos() / SLOT_COST.as_nanos()).min(MAX_CANDIDATES as u128) as usize
+}
+
 impl FilterScan {
-    /// Starts with the candidates of an index, or else with every slot.
-    pub fn start(table: &TableWriter, matcher: &FilterMatcher, registry: &PinRegistry) -> Self {
+    /// Starts with the candidates of an index if `budget` covers listing them, or else with every slot.
+    pub fn start(
+        table: &TableWriter,
+        matcher: &FilterMatcher,
+        budget: Duration,
+        registry: &PinRegistry,
+    ) -> Self {
         let (filter, slot_count) = (matcher.get_filter(), table.shared.slots.get_slot_count());
-        let max_count = MAX_CANDIDATES.min(slot_count as usize / MIN_SLOTS_PER_CANDIDATE);
+        let max_candidate_count = compute_max_candidates(budget);
+        let max_count = max_candidate_count.min(slot_count as usize / MIN_SLOTS_PER_CANDIDATE);
         let candidates = registry
             .list_listeners()
             .iter()
@@ -54,8 +67,29 @@ impl FilterScan {
         Self {
             untested_range: 0..if candidates.is_some() { 0 } else { slot_count },
             untested_slots: candidates.unwrap_or_default().into(),
+            max_candidate_count,
             matches: Vec::new(),
             match_capacity: 0,
+        }
+    }
+
+    /// Starts again if the scan tests every slot, and an index has candidates within the larger `budget`.
+    pub fn retry_indexes(
+        &mut self,
+        table: &TableWriter,
+        matcher: &FilterMatcher,
+        budget: Duration,
+        registry: &PinRegistry,
+    ) {
+        if self.untested_range.is_empty()
+            || compute_max_candidates(budget) <= self.max_candidate_count
+        {
+            return;
+        }
+        let scan = Self::start(table, matcher, budget, registry);
+        self.max_candidate_count = scan.max_candidate_count;
+        if scan.untested_range.is_empty() {
+            *self = scan;
         }
     }
 
