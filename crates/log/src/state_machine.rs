@@ -1,5 +1,6 @@
 //! Applies committed entries to the row store, whose checkpoints serve as Raft's snapshots.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterVersion, CollectionId, Command, Timestamp, Watermark};
 use tidegate_store::difference::SourceState;
 use tidegate_store::{Checksum, Store, StoreWriter};
+use tokio::sync::oneshot;
 
 use crate::apply_policy::ApplyPolicy;
 use crate::arrival::ChangedKeys;
@@ -265,12 +267,33 @@ impl Applier {
     /// Writes a checkpoint of everything applied so far. Entries are applied meanwhile.
     pub(crate) fn write_checkpoint(&self) -> io::Result<()> {
         let _checkpoint_guard = self.checkpoint_lock.lock();
+        self.write_locked_checkpoint(|| ())
+    }
+
+    /// Starts a checkpoint in the background, unless one is starting or running. The retention task
+    /// would be too late for a replica that catches up, and does not run during the replay of a start.
+    async fn start_checkpoint(self: &Arc<Self>) {
+        let (applier, (sender, receiver)) = (self.clone(), oneshot::channel::<()>());
+        tokio::spawn(crate::host::spawn_blocking(move || {
+            if let Some(_checkpoint_guard) = applier.checkpoint_lock.try_lock()
+                && let Err(error) = applier.write_locked_checkpoint(|| drop(sender))
+            {
+                tracing::warn!(%error, "cannot write a checkpoint; vectors stay in memory");
+            }
+        }));
+        // Dropping the sender ends the wait.
+        let _ = receiver.await;
+    }
+
+    /// The caller holds `checkpoint_lock`. `on_start` runs once entries can be applied again.
+    fn write_locked_checkpoint(&self, on_start: impl FnOnce()) -> io::Result<()> {
         let (sender, receiver) = std::sync::mpsc::channel();
         let mut inner = self.inner.lock();
         let log_state = self.encode_state(&mut inner)?;
         let on_done = move |result| drop(sender.send(result));
         inner.writer.start_checkpoint(log_state, on_done);
         drop(inner);
+        on_start();
         let result = receiver.recv().map_err(io::Error::other)?;
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             // The node may be serving damaged rows. A restart verifies or replaces them.
@@ -327,16 +350,19 @@ impl Applier {
 
     /// Applies `entries`, and returns the last one's results unsent: sending them from the log's
     /// thread saves a wake-up. The others are sent at once, which keeps the leader's pipeline full.
+    ///
+    /// While long vectors wait for a checkpoint, it returns after each entry and leaves the others in
+    /// `entries`. An update copies its row, so the size of the entries does not bound their memory.
     fn apply_entries(
         &self,
         inner: &mut Inner,
         generation: u64,
-        entries: Vec<EntryResponder<Types>>,
+        entries: &mut VecDeque<EntryResponder<Types>>,
     ) -> io::Result<UnsentResults> {
         self.check_generation(generation)?;
         check_rows_complete(&self.context)?;
         let mut unsent = None;
-        for (entry, responder) in entries {
+        while let Some((entry, responder)) = entries.pop_front() {
             send_results(unsent.take());
             let (log_id, last_applied) = (entry.log_id, inner.state.last_applied);
             if log_id.index != last_applied.next_index() || Some(log_id) < last_applied {
@@ -346,6 +372,9 @@ impl Applier {
             }
             let results = self.apply_entry(inner, entry, responder.is_some());
             unsent = responder.zip(Some(results));
+            if self.context.store.check_checkpoint_backlog().is_err() {
+                break;
+            }
         }
         self.end_obsolete_load_mismatch(inner);
         Ok(unsent)
@@ -608,27 +637,41 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let entries: Vec<_> = entries.try_collect().await?;
+        let mut entries: VecDeque<_> = entries.try_collect().await?;
         let (applier, generation) = (&self.applier, self.generation);
-        let delay = applier
-            .inner
-            .try_lock()
-            .and_then(|mut inner| inner.writer.take_throttle_delay());
-        if let Some(delay) = delay {
-            tokio::time::sleep(delay).await;
+        while !entries.is_empty() {
+            let has_backlog = applier.context.store.check_checkpoint_backlog().is_err();
+            let (is_checkpoint_due, delay) =
+                applier.inner.try_lock().map_or((false, None), |mut inner| {
+                    let writer = &mut inner.writer;
+                    (
+                        has_backlog && writer.is_checkpoint_due(),
+                        writer.take_throttle_delay(),
+                    )
+                });
+            if is_checkpoint_due {
+                applier.start_checkpoint().await;
+            }
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            }
+            if let Some(mut inner) = applier.inner.try_lock()
+                && inner
+                    .policy
+                    .is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
+            {
+                send_results(applier.apply_entries(&mut inner, generation, &mut entries)?);
+                continue;
+            }
+            let apply = move |applier: &Applier| {
+                let unsent =
+                    applier.apply_entries(&mut applier.inner.lock(), generation, &mut entries)?;
+                Ok((unsent, entries))
+            };
+            let unsent;
+            (unsent, entries) = applier.run_blocking(apply).await?;
+            send_results(unsent);
         }
-        if let Some(mut inner) = applier.inner.try_lock()
-            && inner
-                .policy
-                .is_inline(read_boot_time(), entries.iter().map(|(entry, _)| entry))
-        {
-            send_results(applier.apply_entries(&mut inner, generation, entries)?);
-            return Ok(());
-        }
-        let apply = move |applier: &Applier| {
-            applier.apply_entries(&mut applier.inner.lock(), generation, entries)
-        };
-        send_results(applier.run_blocking(apply).await?);
         Ok(())
     }
 
@@ -698,6 +741,61 @@ mod tests {
         machine
             .apply(futures::stream::iter([Ok((entry, None))]))
             .await
+    }
+
+    #[tokio::test]
+    async fn a_checkpoint_starts_within_entries_that_copy_many_vectors() {
+        use tidegate_core::command::{AttributeUpdate, ConditionalWrite, Operation, Upsert, Write};
+
+        use crate::batch::{BatchPart, join_parts};
+
+        const DIMENSION: usize = 4096;
+        let ids = Vec::from_iter((0..64).map(|id: u32| id.to_string()));
+        let settings = tidegate_core::CollectionSettings::new(DIMENSION, tidegate_core::Metric::L2);
+        let upserts = ids
+            .iter()
+            .map(|id| Upsert::new(id, &[1.0; DIMENSION], "{}"));
+        let attributes = r#"{"a":1}"#;
+        let updates = ids.iter().map(|id| AttributeUpdate { id, attributes });
+        let mut operations = vec![
+            Operation::CreateCollection(settings),
+            Operation::Write(Write {
+                upserts: upserts.collect(),
+                ..Write::default()
+            }),
+        ];
+        // Each copies 1 MiB.
+        let update = Operation::ConditionalWrite(ConditionalWrite {
+            updates: updates.collect(),
+            ..ConditionalWrite::default()
+        });
+        operations.extend(vec![update; 100]);
+        let entries = (0..).zip(operations).map(|(index, operation)| {
+            let command = Command {
+                request_id: None,
+                collection: "notes",
+                operation,
+            };
+            let entry = Entry {
+                log_id: make_log_id(1, index),
+                payload: EntryPayload::Normal(Proposal::Commands {
+                    timestamp: Timestamp(index + 1),
+                    batch: join_parts([BatchPart::Command(command.encode().into())].iter()),
+                }),
+            };
+            Ok((entry, None))
+        });
+        let directory = tempfile::tempdir().unwrap();
+        let applier = create_applier(directory.path());
+        let mut machine = StateMachine::new(applier.clone());
+        let entries = futures::stream::iter(Vec::from_iter(entries));
+        machine.apply(entries).await.unwrap();
+
+        assert_eq!(applier.get_last_applied(), Some(make_log_id(1, 101)));
+        drop(applier.checkpoint_lock.lock());
+        let saved = get_checkpoint_state(&applier.context.store).unwrap();
+        let saved_index = saved.last_applied.expect("no checkpoint was written").index;
+        assert!((60..=82).contains(&saved_index), "{saved_index}");
     }
 
     #[tokio::test]
