@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use prost::Message;
 use smallvec::SmallVec;
-use tidegate_core::limits::{MAX_OWN_ROWS, MAX_RESPONSE_BYTES};
+use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::{
     ClusterTerm, ClusterVersion, Error, ErrorCode, Result, RowKey, SessionToken, Watermark,
@@ -26,8 +26,10 @@ pub(crate) use self::framed::{FramedSearch, start_searches};
 pub(crate) use self::search::{Hits, answer_search, copy_hits, find_hits, select_target};
 pub(crate) use self::version::VersionTimestamp;
 use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_interactive_time_slice};
+use crate::filter_memory::{FilterCharge, parse_charged_filter};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;
+use crate::response_memory::check_response_size;
 use crate::{LogNode, RequestKind, ResponseCharge};
 
 /// A read of rows or of the catalog, which one view of a log node answers.
@@ -41,6 +43,11 @@ pub trait LocalRead: ReadOperation + Message {
     /// Returns whether the request has a filter, or another field that depends on the cluster version.
     fn has_filter(&self) -> bool {
         false
+    }
+
+    /// Returns the field `filter`, or empty text without one.
+    fn get_filter_text(&self) -> &str {
+        ""
     }
 
     /// Returns the indexes that the read uses.
@@ -68,9 +75,7 @@ pub(crate) struct ResponseSize {
 impl ResponseSize {
     fn add(&mut self, byte_count: usize) -> Result<()> {
         self.byte_count += byte_count;
-        if self.byte_count > MAX_RESPONSE_BYTES {
-            return Err(Error::response_too_large());
-        }
+        check_response_size(self.byte_count)?;
         if self.byte_count / RESPONSE_STEP_BYTES > self.charges.len() {
             self.charges
                 .push(ResponseCharge::admit(RESPONSE_STEP_BYTES)?);
@@ -81,10 +86,10 @@ impl ResponseSize {
     }
 }
 
-/// Parses a `filter`. Empty text stands for no filter.
+/// Parses a `filter` that a [`FilterCharge`] covers. Empty text stands for no filter.
 pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Option<Filter>> {
     (!json.is_empty())
-        .then(|| Filter::parse_for_read(json, version))
+        .then(|| parse_charged_filter(json, version))
         .transpose()
 }
 
@@ -104,6 +109,7 @@ pub(crate) struct ClientRead<R: LocalRead> {
     node: Arc<LogNode>,
     request: R,
     parsed: R::Parsed,
+    _filter_charge: FilterCharge,
     requirements: ReadRequirements,
 }
 
@@ -113,6 +119,7 @@ impl<R: LocalRead> ClientRead<R> {
             node: Arc::clone(node),
             requirements: ReadRequirements::parse(request.get_options_mut())?
                 .with_filter(request.has_filter()),
+            _filter_charge: FilterCharge::admit([request.get_filter_text()])?,
             parsed: request.parse(ClusterVersion::CURRENT)?,
             request,
         };

@@ -143,6 +143,10 @@ impl LocalRead for CountRequest {
         !self.filter.is_empty()
     }
 
+    fn get_filter_text(&self) -> &str {
+        &self.filter
+    }
+
     fn get_target(&self, _: &Option<Filter>) -> ReadTarget<'_> {
         ReadTarget::Rows(&self.collection)
     }
@@ -198,6 +202,10 @@ impl LocalRead for ScanRequest {
         !self.filter.is_empty()
             || self.include_attributes.is_some()
             || self.attribute_names.is_some()
+    }
+
+    fn get_filter_text(&self) -> &str {
+        &self.filter
     }
 
     fn get_target(&self, _: &ParsedScan) -> ReadTarget<'_> {

@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
 use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin};
+use crate::filter_memory::FilterCharge;
 use crate::gate::GateOutcome;
 use crate::node::refuse_role;
 use crate::reads::{
@@ -68,6 +69,7 @@ pub(crate) struct Subquery {
     shard: Option<ShardKey>,
     query: PartialQuery,
     filter: Option<Filter>,
+    _filter_charge: FilterCharge,
     scope: Option<Box<Scope>>,
     projection: Option<Projection>,
 }
@@ -84,6 +86,7 @@ impl Subquery {
         let version = ClusterVersion::from_number(query.cluster_version)
             .map_err(|error| Error::unavailable(error.to_string()))?;
         source.retain_history(Timestamp(query.watermark));
+        let filter_charge = FilterCharge::admit([&*query.filter, &*query.group_filter])?;
         let mut filter = parse_filter(&query.filter, version)?;
         if !query.group_filter.is_empty() {
             filter = add_group_filter(filter.as_ref(), &query.group_filter)?;
@@ -95,6 +98,7 @@ impl Subquery {
             shard,
             scope: Scope::parse_field(&query.scope)?.map(Box::new),
             filter,
+            _filter_charge: filter_charge,
             projection: names.map(|list| Projection::new(list.names.clone())),
             query,
         })

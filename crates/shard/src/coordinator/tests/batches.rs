@@ -90,3 +90,74 @@ async fn slow_searches_share_the_renewals_of_the_oldest_watermark() {
     futures::future::join_all(searches).await;
     assert_eq!(cluster.count_calls("replica0-shard1"), SEARCH_COUNT + 10);
 }
+
+/// Has memory for `max_bytes`, of which a response may have half.
+struct FakeMemory {
+    max_bytes: usize,
+    other_bytes: usize,
+    used_bytes: parking_lot::Mutex<usize>,
+}
+
+impl crate::coordinator::HitMemory for FakeMemory {
+    fn add_bytes(&self, byte_count: usize) -> tidegate_core::Result<()> {
+        *self.used_bytes.lock() += byte_count;
+        match *self.used_bytes.lock() {
+            used if used > self.max_bytes => Err(tidegate_core::Error::response_too_large()),
+            used if used + self.other_bytes > self.max_bytes => {
+                Err(tidegate_core::Error::overloaded("", 200))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn remove_bytes(&self, byte_count: usize) {
+        *self.used_bytes.lock() -= byte_count;
+    }
+
+    fn check_response_size(&self, byte_count: usize) -> tidegate_core::Result<()> {
+        (byte_count <= self.max_bytes / 2)
+            .then_some(())
+            .ok_or_else(tidegate_core::Error::response_too_large)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hits_are_charged_while_other_shards_and_searches_are_pending() {
+    const HIT_BYTES: usize = size_of::<tidegate_proto::Hit>() + "row-000".len();
+    let cluster = Cluster::start_hashed(4);
+    let delay = Duration::from_millis(100);
+    cluster.set_shard_behavior(0, Behavior::Slow(delay));
+    for (search_count, max_hits, other_hits, expected_code) in [
+        // The hits of the three fast shards do not fit.
+        (1, 15, 0, Some(ErrorCode::InvalidArgument)),
+        (1, 1000, 985, Some(ErrorCode::Overloaded)),
+        // The results of the finished searches do not fit.
+        (64, 10_000, 9_700, Some(ErrorCode::Overloaded)),
+        // The results fit, and the hits of the shards do once the concurrency is lower.
+        (64, 1_000, 0, None),
+    ] {
+        let memory = std::sync::Arc::new(FakeMemory {
+            max_bytes: max_hits * HIT_BYTES,
+            other_bytes: other_hits * HIT_BYTES,
+            used_bytes: 0.into(),
+        });
+        let request = Request {
+            search_count,
+            is_exact: search_count == 1,
+            timeout: Duration::from_secs(60),
+            memory: Some(memory.clone()),
+            ..Request::default()
+        };
+        let started_at = Instant::now();
+        let code = match cluster.search(&request).await {
+            Ok(answer) => answer.result.err().map(|failure| failure.error.code),
+            Err(error) => Some(error.code),
+        };
+        assert_eq!(
+            code, expected_code,
+            "{search_count} searches, {max_hits} hits"
+        );
+        assert!(search_count > 1 || started_at.elapsed() < delay);
+        assert_eq!(*memory.used_bytes.lock(), 0);
+    }
+}
