@@ -132,7 +132,9 @@ impl LogNode {
             Body::SetAlias(request) => self.execute_write(request).await,
             Body::DeleteAlias(request) => self.execute_write(request).await,
             Body::DeleteCollection(request) => self.execute_write(request).await,
-            Body::CommitRestore(request) => self.execute_write(request).await,
+            Body::CommitRestore(request) => wrap_result::<tidegate_proto::CommitRestoreRequest>(
+                self.commit_restore(request).await,
+            ),
             Body::CreateKey(request) => self.execute_write(request).await,
             Body::DeleteKey(request) => self.execute_write(request).await,
             Body::ListKeys(request) => self.execute_read(request).await,

@@ -8,10 +8,11 @@ use tidegate_core::command::Operation;
 use tidegate_core::command::restore::{
     RestoreCommit, RestoredAlias, RestoredCollection, parse_restore_id,
 };
-use tidegate_core::limits::{MAX_ALIASES, MAX_ATTRIBUTES_DEPTH};
+use tidegate_core::limits::{MAX_ALIASES, MAX_ATTRIBUTES_DEPTH, MAX_COLLECTIONS};
 use tidegate_core::validation::{validate_collection_name, validate_name, validate_range};
 use tidegate_core::{Command, Result};
-use tidegate_proto::{CommitRestoreRequest, DeleteCollectionRequest};
+use tidegate_proto::{CommitRestoreRequest, DeleteCollectionRequest, WriteOptions, WriteRequest};
+use tidegate_store::Snapshot;
 
 use crate::LogNode;
 use crate::writes::LogWrite;
@@ -20,9 +21,58 @@ use crate::writes::LogWrite;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A backup must be restorable, and release 0.1.0 could store attributes of any depth.
-pub(crate) fn get_max_attributes_depth(collection: &str) -> usize {
-    parse_restore_id(collection).map_or(MAX_ATTRIBUTES_DEPTH, |_| usize::MAX)
+/// An admin key restores every backup, and release 0.1.0 could store attributes of any depth.
+pub(crate) fn get_max_attributes_depth(write: &WriteRequest) -> usize {
+    let restore_id = parse_restore_id(&write.collection);
+    match restore_id.is_some() && !is_restore_limited(&write.options) {
+        true => usize::MAX,
+        false => MAX_ATTRIBUTES_DEPTH,
+    }
+}
+
+/// Returns [`WriteOptions::is_restore_limited`].
+pub(crate) fn is_restore_limited(options: &Option<WriteOptions>) -> bool {
+    options
+        .as_ref()
+        .is_some_and(|options| options.is_restore_limited)
+}
+
+/// Refuses to create the staging collection `name` beyond [`MAX_COLLECTIONS`] of them. They are
+/// counted apart, so that a backup fits beside the collections that it replaces.
+pub(crate) fn check_staging_count(snapshot: &Snapshot, name: &str) -> Result<()> {
+    if snapshot.find_table(name).is_some() {
+        return Ok(());
+    }
+    let field = "number of staging collections of restores without an admin key";
+    validate_range(
+        field,
+        snapshot.count_staging_tables() + 1,
+        1,
+        MAX_COLLECTIONS,
+    )
+}
+
+/// Refuses a restore that adds collections beyond [`MAX_COLLECTIONS`].
+pub(crate) fn check_restored_count(
+    snapshot: &Snapshot,
+    request: &CommitRestoreRequest,
+) -> Result<()> {
+    let names = request
+        .collections
+        .iter()
+        .map(|collection| &collection.name);
+    match names
+        .filter(|name| snapshot.find_table(name).is_none())
+        .count()
+    {
+        0 => Ok(()),
+        added_count => validate_range(
+            "number of collections after a restore without an admin key",
+            snapshot.count_tables() + added_count,
+            1,
+            MAX_COLLECTIONS,
+        ),
+    }
 }
 
 impl LogWrite for CommitRestoreRequest {
@@ -137,6 +187,41 @@ mod tests {
     use tidegate_core::command::restore::format_staging_name;
 
     use super::*;
+
+    #[test]
+    fn a_limited_restore_replaces_all_collections_and_adds_none() {
+        let (store, mut writer) = tidegate_store::Store::open_in_memory();
+        let get_staging_name = |index| format_staging_name(Default::default(), index);
+        let settings = tidegate_core::CollectionSettings::new(1, tidegate_core::Metric::L2);
+        let mut create_collection = |collection: &str| {
+            let command = Command {
+                request_id: None,
+                collection,
+                operation: Operation::CreateCollection(settings),
+            };
+            assert!(writer.apply_batch(Default::default(), &[command.encode()])[0].is_ok());
+        };
+        for index in 0..MAX_COLLECTIONS {
+            create_collection(&index.to_string());
+            check_staging_count(&store.pin_latest(), &get_staging_name(index)).unwrap();
+            create_collection(&get_staging_name(index));
+        }
+        let snapshot = store.pin_latest();
+        check_staging_count(&snapshot, &get_staging_name(0)).unwrap();
+        check_staging_count(&snapshot, &get_staging_name(MAX_COLLECTIONS)).unwrap_err();
+
+        let create_request = |first: usize| CommitRestoreRequest {
+            collections: Vec::from_iter((first..first + MAX_COLLECTIONS).map(|index| {
+                tidegate_proto::RestoredCollection {
+                    name: index.to_string(),
+                    ..Default::default()
+                }
+            })),
+            ..Default::default()
+        };
+        check_restored_count(&snapshot, &create_request(0)).unwrap();
+        check_restored_count(&snapshot, &create_request(1)).unwrap_err();
+    }
 
     #[test]
     fn restore_is_abandoned_only_when_none_of_its_collections_grows() {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use prost::Message;
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::{Error, Result};
 use tidegate_node::{Node, ResponseAccount, ResponseCharge};
 use tidegate_proto::{request, response};
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::endpoint::{Endpoint, OperationKind};
 use crate::metrics::RequestMetrics;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, MemoryBudget, Payload};
-use crate::security::{AuditRecord, Authenticator, Caller};
+use crate::security::{AuditRecord, Authenticator, Caller, Role};
 use crate::transport::ThreadPool;
 
 /// The state that all connections share.
@@ -29,6 +30,15 @@ pub(crate) struct Service {
     pub metrics: RequestMetrics,
     /// Cancelled when the server stops taking new requests.
     pub shutdown: CancellationToken,
+}
+
+fn is_restore_request(body: &request::Body) -> bool {
+    match body {
+        request::Body::Write(request) => is_staging_name(&request.collection),
+        request::Body::CreateCollection(request) => is_staging_name(&request.collection),
+        request::Body::CommitRestore(_) => true,
+        _ => false,
+    }
 }
 
 impl Service {
@@ -64,6 +74,12 @@ impl Service {
             return response::Body::Error(error.into());
         };
         let started_at = Instant::now();
+        if is_restore_request(&body)
+            && caller.authorize(Role::Admin).is_err()
+            && let Some(options) = body.get_write_options_mut()
+        {
+            options.is_restore_limited = true;
+        }
         let refuse = |error: Error| response::Body::Error(error.into());
         let is_plain = matches!(caller, Caller::Configured(..)) && !AuditRecord::is_required(&body);
         let response = match caller.authorize(kind.get_role()) {

@@ -161,6 +161,10 @@ impl Catalog {
         }
     }
 
+    pub fn count_staging_collections(&self) -> usize {
+        self.by_name.size() - self.collection_count
+    }
+
     pub fn get_collection_count(&self) -> usize {
         self.collection_count
     }

@@ -62,6 +62,11 @@ impl Snapshot {
         self.0.get_catalog().get_collection_count()
     }
 
+    /// Returns the number of staging collections.
+    pub fn count_staging_tables(&self) -> usize {
+        self.0.get_catalog().count_staging_collections()
+    }
+
     /// Returns the collections in name order.
     pub fn list_tables(&self) -> impl Iterator<Item = TableView<'_>> {
         self.0

@@ -25,6 +25,7 @@ pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
             let options = proto::WriteOptions {
                 scope: String::new(),
                 arrival: None,
+                is_restore_limited: false,
                 tokens: Vec::new(),
                 token,
                 request_id,

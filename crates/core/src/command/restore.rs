@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-const STAGING_PREFIX: &str = ".restore-";
+/// The start of the name of every staging collection.
+pub const STAGING_PREFIX: &str = ".restore-";
 
 /// Gives staging collections their final names, all at one timestamp or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

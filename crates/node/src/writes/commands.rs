@@ -128,7 +128,7 @@ impl LogWrite for WriteRequest {
             attributes.push(normalize_attributes_to_depth(
                 format_args!("upserts[{index}].attributes"),
                 &upsert.attributes,
-                crate::restore::get_max_attributes_depth(&self.collection),
+                crate::restore::get_max_attributes_depth(self),
             )?);
         }
         for (index, update) in self.updates.iter().enumerate() {

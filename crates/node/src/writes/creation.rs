@@ -1,15 +1,16 @@
-//! Commits the creation of a collection, subject to the limit on their number.
+//! Commits the creation of a collection, or a restore, subject to the limit on their number.
 
 use std::time::Instant;
 
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::MAX_COLLECTIONS;
 use tidegate_core::{Command, Error, ErrorCode, Result};
-use tidegate_proto::{CreateCollectionRequest, WriteResponse};
+use tidegate_proto::{CommitRestoreRequest, CreateCollectionRequest, WriteResponse};
 use tokio::time::sleep;
 
 use super::{MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL};
 use crate::LogNode;
+use crate::restore::{check_restored_count, check_staging_count, is_restore_limited};
 
 impl LogNode {
     pub(crate) async fn commit_creation(
@@ -25,11 +26,15 @@ impl LogNode {
         let version = self.replica.log.get_cluster_version();
         version.check_feature(required_version, "a collection with these settings")?;
         let mut refusal = None;
-        // Every backup must be restorable, also beside the collections that it replaces.
-        if !is_staging_name(&request.collection)
-            // The leader counts, so that a lagging node need not catch up below the limit.
-            && self.replica.log.count_collections(write.deadline).await? >= MAX_COLLECTIONS
-        {
+        if is_staging_name(&request.collection) {
+            let check_count =
+                || check_staging_count(&self.replica.store.pin_latest(), &request.collection);
+            if is_restore_limited(&request.options) && check_count().is_err() {
+                self.wait_for_acknowledged_writes(write.deadline).await?;
+                refusal = check_count().err();
+            }
+        // The leader counts, so that a lagging node need not catch up below the limit.
+        } else if self.replica.log.count_collections(write.deadline).await? >= MAX_COLLECTIONS {
             self.wait_for_acknowledged_writes(write.deadline).await?;
             refusal = self
                 .replica
@@ -60,6 +65,32 @@ impl LogNode {
             }
             error
         })
+    }
+
+    pub(crate) async fn commit_restore(
+        &self,
+        mut request: CommitRestoreRequest,
+    ) -> Result<WriteResponse> {
+        if !is_restore_limited(&request.options) {
+            return self.commit(request).await;
+        }
+        let write = PreparedWrite::new(&mut request, &self.replica.log, Instant::now())?;
+        self.resolve_required_version(&write).await?;
+        self.wait_for_acknowledged_writes(write.deadline).await?;
+        let Err(refusal) = check_restored_count(&self.replica.store.pin_latest(), &request) else {
+            return self.commit_prepared(write).await;
+        };
+        // As for a creation, another copy may have applied.
+        let outcome = self.fetch_first_result(&write).await;
+        self.build_write_response(write, outcome)
+            .map_err(|error| match error.code {
+                ErrorCode::NotFound => Error {
+                    code: refusal.code,
+                    message: refusal.message,
+                    ..error
+                },
+                _ => error,
+            })
     }
 
     /// Waits until the store has applied every write that was acknowledged before the call.

@@ -78,6 +78,7 @@ fn decoding_in_place_agrees_with_the_generated_code() {
             token: "token".into(),
             request_id: "request".into(),
             arrival: Some(Default::default()),
+            is_restore_limited: true,
             timeout_ms: Some(1),
             scope: "{}".into(),
         }),

@@ -55,6 +55,11 @@ impl GroupQueue {
     }
 }
 
+static STAGING_FINDER: std::sync::LazyLock<memchr::memmem::Finder<'static>> =
+    std::sync::LazyLock::new(|| {
+        memchr::memmem::Finder::new(tidegate_core::command::restore::STAGING_PREFIX)
+    });
+
 /// Returns the requests of the frame in `payload`, in groups.
 pub(super) fn split_frame(
     service: &Service,
@@ -81,7 +86,11 @@ pub(super) fn split_frame(
                         .authorize(OperationKind::from(kind).get_role())
                         .is_ok()
             };
+            // Nor could those of a restore.
+            let may_be_restore =
+                || kind == BatchKind::Write && STAGING_FINDER.find(request.get_body()).is_some();
             size_bytes <= LARGE_PAYLOAD_BYTES
+                && !may_be_restore()
                 && (open_batches[kind as usize].is_some()
                     || (service.node.can_batch(kind) && is_authorized()))
         });

@@ -100,6 +100,7 @@ macro_rules! define_write_request {
                 let token = self.token.take().unwrap_or_default();
                 Some(tidegate_proto::WriteOptions {
                     arrival: None,
+                    is_restore_limited: false,
                     scope: String::new(),
                     token: token.single,
                     tokens: token.list,

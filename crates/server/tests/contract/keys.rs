@@ -606,3 +606,62 @@ async fn a_node_without_keys_creates_none() {
         .await;
     assert_eq!(reply.body["error"]["code"], "FAILED_PRECONDITION");
 }
+
+#[tokio::test]
+async fn only_an_admin_key_restores_attributes_beyond_the_depth_limit() {
+    let node = TestNode::start_with(set_credentials).await;
+    node.wait_until_ready().await;
+    let admin = User(&node, ADMIN_KEY);
+    let key = admin.create_key("writer", json!({"role": "write"})).await;
+    let writer = User(&node, &key);
+    let name = tidegate_core::command::restore::format_staging_name(Default::default(), 0);
+    let settings = json!({"dimension": 2, "metric": "l2"});
+    let path = format!("/v1/collections/{name}");
+    writer.put(&path, settings).await.expect_success();
+
+    for (user, depth, expected) in [
+        (&writer, 127, Ok(())),
+        (&writer, 128, Err(ErrorCode::InvalidArgument)),
+        (&admin, 128, Ok(())),
+    ] {
+        let arrays = ["[", "]"].map(|bracket| bracket.repeat(depth - 1));
+        let write = WriteRequest {
+            collection: name.clone(),
+            upserts: vec![tidegate_proto::Upsert {
+                id: "a".into(),
+                vector: vec![1.0, 0.0],
+                attributes: format!(r#"{{"a":{}}}"#, arrays.concat()),
+            }],
+            options: Some(WriteOptions {
+                timeout_ms: Some(120_000),
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        let connection = user.connect();
+        let framed = retry_call(async || connection.call(write.clone()).await).await;
+        assert_eq!(framed.map(drop), expected, "depth {depth}");
+        let mut request = tonic::Request::new(write);
+        let value = format!("Bearer {}", user.1).parse().unwrap();
+        request.metadata_mut().insert("authorization", value);
+        let unary = node.connect_unary().write(request).await;
+        assert_eq!(unary.is_ok(), expected.is_ok(), "depth {depth}");
+    }
+
+    let commit = tidegate_proto::CommitRestoreRequest {
+        collections: vec![tidegate_proto::RestoredCollection {
+            staging_name: name,
+            name: "notes".into(),
+            row_count: 1,
+            ..Default::default()
+        }],
+        options: Some(WriteOptions {
+            timeout_ms: Some(120_000),
+            ..Default::default()
+        }),
+        ..Default::default()
+    };
+    let connection = writer.connect();
+    let result = retry_call(async || connection.call(commit.clone()).await).await;
+    assert_eq!(result.map(drop), Ok(()));
+}
