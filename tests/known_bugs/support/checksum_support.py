@@ -13,9 +13,13 @@ CRC32_POLYNOMIAL = bytes([0x41, 0x06, 0x71, 0xDB, 0x01])
 
 
 def damage_logged_vector(node: Node) -> None:
+    damage_stored_vector(node, "log/*.wal")
+
+
+def damage_stored_vector(node: Node, path_pattern: str) -> None:
     """XOR with the generator polynomial changes no CRC-32 that covers these bytes."""
     pattern = struct.pack("<4f", *VECTOR)
-    paths = pathlib.Path(node.directory, "log").glob("*.wal")
+    paths = pathlib.Path(node.directory).glob(path_pattern)
     path = next(path for path in paths if pattern in path.read_bytes())
     content = bytearray(path.read_bytes())
     for index, mask in enumerate(CRC32_POLYNOMIAL, content.find(pattern) + 2):
