@@ -5,7 +5,9 @@ import uuid
 from collections.abc import Callable
 from typing import Any
 
+import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from mock_nodes import URLS
@@ -111,3 +113,13 @@ def test_empty_api_key_is_not_replaced_by_that_of_the_environment(
     monkeypatch.setenv("TIDEGATE_API_KEY", "admin-key")
     with Client(URLS[0], api_key=api_key) as client:
         assert client._cluster._credentials.api_key == expected
+
+
+def test_float32_in_an_arrow_struct_becomes_its_shortest_decimal() -> None:
+    data_type = pa.struct({"score": pa.float32(), "scores": pa.list_(pa.float32())})
+    expected = [{"score": 0.7, "scores": [0.1, None]}, {"score": None, "scores": None}]
+    array = pa.array(expected, data_type)
+    column = pd.Series(array, dtype=pd.ArrowDtype(data_type))
+    assert list(map(decode_attributes, encode_attribute_rows(column))) == expected
+    for value in (array, column):
+        assert decode_attributes(encode_attributes("a", {"x": value})) == {"x": expected}

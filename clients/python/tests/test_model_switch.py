@@ -124,3 +124,21 @@ def test_a_save_that_spans_the_last_step_does_not_undo_a_later_delete(client: Cl
     with pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
         guide["save_note"](session, "a", {"text": "first"})
     assert session.count(guide["NEW"]).count == 0
+
+
+def test_a_save_does_not_commit_after_one_that_began_later(client: Client) -> None:
+    session = LongTimeoutSession(client)
+
+    def embed_during_a_later_save(texts: list[str]) -> Any:
+        if texts == ["first"]:
+            guide["save_note"](session, "a", {"text": "second"})
+        return embed_texts(16, texts)
+
+    guide: dict[str, Any] = dict.fromkeys(["embed_v1", "embed_v2"], embed_during_a_later_save)
+    code = "\n".join(re.findall(r"(?s)```python\n(.*?)```", GUIDE_PATH.read_text()))
+    exec(code.replace('"notes', '"ordered-notes'), guide)
+    session.create_collection(guide["OLD"], 16)
+    guide["prepare_switch"](session, 16)
+    with pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
+        guide["save_note"](session, "a", {"text": "first"})
+    assert session.get(guide["NEW"], ["a"]).rows[0].attributes["text"] == "second"

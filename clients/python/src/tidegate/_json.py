@@ -15,6 +15,7 @@ import numpy as np
 import orjson
 
 from tidegate._errors import create_argument_error
+from tidegate._narrow_floats import create_arrow_converter, create_polars_converter, is_polars_map
 from tidegate._types import Attributes, Filter
 
 _ORJSON_INTEGERS = range(-(2**63), 2**64)
@@ -117,7 +118,7 @@ def _convert_polars_series(polars: Any, series: Any) -> list[object]:
     elements: Iterator[object]
     if series.dtype == polars.Time:
         elements = map(_format_nanosecond_time, values.to_physical())
-    elif _is_polars_map(polars, series.dtype):
+    elif is_polars_map(polars, series.dtype):
         elements = iter(_list_polars_values(polars, values))
     elif series.dtype != polars.Struct:
         elements = map(_convert_array, values)
@@ -127,26 +128,21 @@ def _convert_polars_series(polars: Any, series: Any) -> list[object]:
     return [math.nan if is_null else next(elements) for is_null in series.is_null()]
 
 
-def _is_polars_map(polars: Any, dtype: Any) -> bool:
-    return hasattr(polars, "Map") and isinstance(dtype, polars.Map)
-
-
-def _is_changed_by_to_list(polars: Any, dtype: Any) -> bool:
+def _has_nanoseconds(polars: Any, dtype: Any) -> bool:
     if dtype == polars.Struct:
-        return any(_is_changed_by_to_list(polars, field.dtype) for field in dtype.fields)
-    if _is_polars_map(polars, dtype):
-        return _is_changed_by_to_list(polars, dtype.value)
+        return any(_has_nanoseconds(polars, field.dtype) for field in dtype.fields)
+    if is_polars_map(polars, dtype):
+        return _has_nanoseconds(polars, dtype.value)
     if isinstance(dtype, polars.List | polars.Array):
-        return _is_changed_by_to_list(polars, dtype.inner)
-    if dtype.is_float():
-        return bool(dtype != polars.Float64)
+        return _has_nanoseconds(polars, dtype.inner)
     return bool(dtype == polars.Time or (dtype == polars.Datetime and dtype.time_unit == "ns"))
 
 
 def _list_polars_values(polars: Any, series: Any) -> Any:
     """Return `series.to_list()`, except that times and narrow floats keep their precision."""
-    if not _is_changed_by_to_list(polars, series.dtype):
-        return series.to_list()
+    if not _has_nanoseconds(polars, series.dtype):
+        convert = create_polars_converter(polars, series.dtype)
+        return list(map(convert, series.to_list())) if convert else series.to_list()
     values = series.drop_nulls()
     elements: Iterator[object]
     if series.dtype == polars.Struct:
@@ -154,7 +150,7 @@ def _list_polars_values(polars: Any, series: Any) -> Any:
             field.name: _list_polars_values(polars, field) for field in values.struct.unnest()
         }
         elements = ({name: fields[name][index] for name in fields} for index in range(len(values)))
-    elif _is_polars_map(polars, series.dtype):
+    elif is_polars_map(polars, series.dtype):
         map_values = _list_polars_values(polars, values.map.values())
         entries = zip(values.map.keys().to_list(), map_values, strict=True)
         elements = (dict(zip(*entry, strict=True)) for entry in entries)
@@ -163,6 +159,16 @@ def _list_polars_values(polars: Any, series: Any) -> Any:
     else:
         elements = iter(_convert_array(values))
     return [None if is_null else next(elements) for is_null in series.is_null()]
+
+
+def _restore_arrow_floats(column: Any, elements: Iterable[Any]) -> Iterable[Any]:
+    """Return the `elements` of `column`, with their narrow floats if Arrow holds that."""
+    arrow, dtype = sys.modules.get("pyarrow"), getattr(column, "dtype", None)
+    data_type = getattr(dtype, "pyarrow_dtype", getattr(column, "type", None))
+    if arrow is None or not isinstance(data_type, arrow.DataType):
+        return elements
+    convert = create_arrow_converter(arrow, data_type)
+    return map(convert, elements) if convert else elements
 
 
 def _convert_array(value: Any) -> Any:
@@ -185,10 +191,12 @@ def _convert_array(value: Any) -> Any:
         return list(array)
     # `array` may have lost time zones, nulls and the digits of nullable integers.
     if hasattr(value, "to_pylist"):
-        elements = _restore_numpy_types(value.to_pylist(), array)
+        elements = _restore_arrow_floats(value, _restore_numpy_types(value.to_pylist(), array))
         return [math.nan if element is None else element for element in elements]
     convert_to_list = getattr(value, "tolist", None) or getattr(value, "to_list", None)
-    return _restore_numpy_types(convert_to_list(), array) if convert_to_list else list(array)
+    if convert_to_list is None:
+        return list(array)
+    return list(_restore_arrow_floats(value, _restore_numpy_types(convert_to_list(), array)))
 
 
 def _convert_dataclass(value: Any) -> dict[str, object]:
@@ -337,7 +345,7 @@ def encode_attributes(name: str, attributes: Attributes | None) -> bytes:
 def encode_attribute_rows(rows: Sequence[Attributes | None]) -> Iterator[bytes]:
     """Yield the result of `encode_attributes` for each row. `rows` may be a Polars Series."""
     polars = sys.modules.get("polars")
-    values: Iterable[Attributes | None] = rows
+    values: Iterable[Attributes | None] = _restore_arrow_floats(rows, rows)
     if polars is not None and isinstance(rows, polars.Series):
         starts = range(0, len(rows), _POLARS_CHUNK_ROWS)
         chunks = (rows.slice(start, _POLARS_CHUNK_ROWS) for start in starts)
