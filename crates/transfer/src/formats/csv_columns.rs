@@ -38,7 +38,7 @@ fn is_whole_number(cell: &str) -> bool {
 }
 
 /// A spelling of values other than text, which text can also have.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Notation {
     LocalizedNumber,
     PostgresBoolean,
@@ -48,7 +48,10 @@ enum Notation {
 impl Notation {
     fn from_cell(cell: &str) -> Option<Self> {
         static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
-            let pattern = r"^-?([0-9]+([.'\s][0-9]{3})*,[0-9]+|[0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?)$";
+            let pattern = r"(?x)^[-+]?(
+                [0-9]*([.'\s][0-9]{3})*,[0-9]+([eE][-+]?[0-9]+)?
+                | [0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?
+            )$";
             Regex::new(pattern).expect("the pattern is valid")
         });
         match cell.trim_ascii() {
@@ -84,8 +87,8 @@ pub(super) struct ColumnProfile {
     has_missing_marker: bool,
     /// The location of the first `\N`.
     first_database_null: Option<String>,
-    /// The notation that all cells have.
-    notation: Option<Notation>,
+    /// The number of cells in each [`Notation`].
+    notation_counts: [u64; 3],
 }
 
 impl ColumnProfile {
@@ -99,9 +102,8 @@ impl ColumnProfile {
             return;
         }
         self.column_type = Some(TextType::widen_column(self.column_type, cell));
-        if self.cell_count == 0 || self.notation.is_some() {
-            self.notation = Notation::from_cell(cell)
-                .filter(|&next| self.notation.is_none_or(|previous| previous == next));
+        if let Some(notation) = Notation::from_cell(cell) {
+            self.notation_counts[notation as usize] += 1;
         }
         self.cell_count += 1;
         self.whole_number_count += u64::from(is_whole_number(cell));
@@ -131,13 +133,24 @@ impl ColumnProfile {
             );
         }
         match self.column_type {
-            Some(TextType::String) if let Some(notation) = self.notation => {
+            Some(TextType::String) if let Some(notation) = self.find_notation() => {
                 let (name, remedy) = (quote(name), notation.describe_remedy());
                 bail!("column {name} seems to have {remedy}, or pass --text-field {name}")
             }
             None | Some(TextType::String) => self.choose_text_type(name),
             Some(column_type) => Ok(column_type),
         }
+    }
+
+    /// A spreadsheet's numbers can have errors such as `#DIV/0!` among them.
+    fn find_notation(&self) -> Option<Notation> {
+        let get_count = |notation: Notation| self.notation_counts[notation as usize];
+        if 2 * get_count(Notation::LocalizedNumber) > self.cell_count {
+            return Some(Notation::LocalizedNumber);
+        }
+        [Notation::PostgresBoolean, Notation::PostgresArray]
+            .into_iter()
+            .find(|&notation| get_count(notation) == self.cell_count)
     }
 
     /// Returns whether a cell that is a valid id as text may be invalid as `id_type`.

@@ -66,12 +66,16 @@ fn is_export(builder: &ParquetRecordBatchReaderBuilder<File>) -> bool {
 }
 
 /// An unreadable file is reported when it is opened.
-pub(super) fn is_written_by_duckdb(path: &Path) -> bool {
+pub(super) fn is_written_by_duckdb_before_1_5(path: &Path) -> bool {
     let file = File::open(path).ok();
     let builder = file.and_then(|file| create_reader_builder(file).ok());
     builder.is_some_and(|builder| {
         let writer = builder.metadata().file_metadata().created_by();
-        writer.is_some_and(|writer| writer.starts_with("DuckDB"))
+        let prefixes = ["v0.", "v1.0.", "v1.1.", "v1.2.", "v1.3.", "v1.4."];
+        match writer.and_then(|writer| writer.strip_prefix("DuckDB version ")) {
+            Some(version) => prefixes.iter().any(|prefix| version.starts_with(prefix)),
+            None => writer == Some("DuckDB"),
+        }
     })
 }
 

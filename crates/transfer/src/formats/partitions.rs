@@ -15,11 +15,11 @@ use super::Format;
 use super::csv::CsvTable;
 use super::directories::{check_table_formats, list_directory};
 use super::pandas::PandasMetadata;
-use super::parquet::{check_range_indexes, is_written_by_duckdb};
+use super::parquet::{check_range_indexes, is_written_by_duckdb_before_1_5};
 use super::text_values::TextType;
 
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
-/// Other writers use this name for the string.
+/// From DuckDB 1.5 on, and for other writers, this name stands for the string.
 const DUCKDB_NULL_VALUE: &str = "NULL";
 
 /// A file to import.
@@ -154,7 +154,9 @@ fn parse_partitions(path: &Path, input_path: &Path) -> Result<Vec<Partition>> {
     pairs
         .zip(1..)
         .filter(|&((_, text), _)| text != NULL_VALUE)
-        .filter(|&((_, text), _)| text != DUCKDB_NULL_VALUE || !is_written_by_duckdb(&path))
+        .filter(|&((_, text), _)| {
+            text != DUCKDB_NULL_VALUE || !is_written_by_duckdb_before_1_5(&path)
+        })
         .map(decode_pair)
         .collect()
 }

@@ -505,6 +505,10 @@ fn partition_value_null_is_absent_only_in_the_files_of_duckdb() {
     for (writer_name, expected) in [
         ("DuckDB version v1.4.0", [r#"1 {"priority":2}"#, "1 {}"]),
         (
+            "DuckDB version v1.5.0",
+            [r#"1 {"priority":"2"}"#, r#"1 {"priority":"NULL"}"#],
+        ),
+        (
             "parquet-mr",
             [r#"1 {"priority":"2"}"#, r#"1 {"priority":"NULL"}"#],
         ),
