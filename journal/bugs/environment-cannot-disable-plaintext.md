@@ -6,6 +6,6 @@ The node served without TLS.
 
 **Cause.** The setting was a `bool`, which cannot tell false from absent, so the sources were joined with `||`.
 
-**Fix.** It is optional, like the other settings. `--allow-plaintext=false` passes it from `cluster up` to the nodes.
+**Fix.** It is optional, like the other settings, and so is `require_api_key`. `--allow-plaintext=false` passes it from `cluster up` to the nodes.
 
 **Test.** `variable_turns_off_the_plain_text_that_the_file_allows` failed before the fix.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use tidegate_core::resolver::resolve_address;
+use tidegate_core::resolver::{connect_to_any, resolve_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinError;
@@ -88,7 +88,7 @@ pub(crate) async fn spawn_blocking<T: Send + 'static>(
 pub(crate) async fn connect(address: &str) -> io::Result<Box<dyn Socket>> {
     match get_simulator() {
         Some(simulator) => simulator.connect(address.into()).await,
-        None => configure_socket(TcpStream::connect(&*resolve_address(address).await?).await?),
+        None => configure_socket(connect_to_any(resolve_address(address).await?).await?),
     }
 }
 

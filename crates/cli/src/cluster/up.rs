@@ -84,7 +84,9 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         "founding a cluster with API keys needs an admin key: set TIDEGATE_ADMIN_KEY"
     );
     // A node whose command is run again without the environment must not start unprotected.
-    shared.require_api_key |= !api_keys.is_empty();
+    if !api_keys.is_empty() {
+        shared.require_api_key = Some(true);
+    }
     let layout = Layout {
         replicas: args.replicas,
         shards: args.shards,

@@ -101,8 +101,16 @@ pub struct SharedSettings {
     #[arg(long, env = "TIDEGATE_LOG_FORMAT", value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
     /// Refuse to start without an API key, even on loopback
-    #[arg(long, env = "TIDEGATE_REQUIRE_API_KEY", value_parser = BoolishValueParser::new())]
-    pub require_api_key: bool,
+    #[arg(
+        long,
+        env = "TIDEGATE_REQUIRE_API_KEY",
+        value_parser = BoolishValueParser::new(),
+        value_name = "BOOL",
+        num_args = 0..=1,
+        require_equals = true,
+        default_missing_value = "true"
+    )]
+    pub require_api_key: Option<bool>,
     /// Serve PUT /v1/faults, which lets a caller break the node. For tests only
     #[arg(long)]
     #[serde(skip)]
@@ -150,7 +158,8 @@ impl Settings {
             shared: shared.merge(file.shared),
             credentials: file.secrets.load_credentials()?,
         };
-        if settings.shared.require_api_key && settings.credentials.api_keys.is_empty() {
+        if settings.shared.require_api_key == Some(true) && settings.credentials.api_keys.is_empty()
+        {
             bail!("--require-api-key is set, but there is no API key: set TIDEGATE_ADMIN_KEY");
         }
         let member = &settings.member;
@@ -232,7 +241,7 @@ impl SharedSettings {
             tls_ca: self.tls_ca.or(fallback.tls_ca),
             allow_plaintext: self.allow_plaintext.or(fallback.allow_plaintext),
             log_format: self.log_format.or(fallback.log_format),
-            require_api_key: self.require_api_key || fallback.require_api_key,
+            require_api_key: self.require_api_key.or(fallback.require_api_key),
             enable_fault_injection: self.enable_fault_injection || fallback.enable_fault_injection,
         }
     }
@@ -275,7 +284,7 @@ impl SharedSettings {
         }
         for (flag, is_set) in [
             ("--allow-plaintext", self.allow_plaintext),
-            ("--require-api-key", self.require_api_key.then_some(true)),
+            ("--require-api-key", self.require_api_key),
         ] {
             arguments.extend(is_set.map(|is_set| match is_set {
                 true => flag.into(),

@@ -61,6 +61,10 @@ def proxy(tmp_path: Path) -> Iterator[tuple[int, list[str]]]:
         ("POST", "/v1/collections/notes/write"),
         ("DELETE", "/v1/cluster/members/r1"),
         ("PUT", "/v1/cluster/shards"),
+        ("PUT", "/v1/keys/acme"),
+        ("DELETE", "/v1/keys/acme"),
+        ("PUT", "/v1/aliases/notes"),
+        ("DELETE", "/v1/aliases/notes"),
     ],
 )
 def test_write_is_not_repeated(proxy: tuple[int, list[str]], method: str, path: str) -> None:
