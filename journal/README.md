@@ -162,11 +162,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Fault testing](decisions/verification/fault-testing.md)
 - [The history checker](decisions/verification/history-checker.md)
 - [Review of the interfaces](decisions/verification/interface-review.md)
+- [Tests that failed now and then](decisions/verification/intermittent-tests.md)
 - [The load generator](decisions/verification/load-generator.md)
 - [Following the manual as a new operator](decisions/verification/manual-trial.md)
 - [Faults that need an operator](decisions/verification/operator-faults.md)
 - [Running the stages of CI side by side](decisions/verification/parallel-ci.md)
 - [The promises of release 0.4.0, checked independently](decisions/verification/promise-check-0.4.md)
+- [Promises that 0.4.0 adds](decisions/verification/promises-0.4.md)
 - [An independent check before release 0.4.0](decisions/verification/release-check-0.4.md)
 - [The testers' reproductions on release 0.4.0](decisions/verification/reproductions-0.4.md)
 - [An attempt to break the fixes of lost data and wrong answers](decisions/verification/section-a-check.md)
@@ -177,8 +179,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
+- [After a return to a machine snapshot, an increment restores undone rows](bugs/increment-after-directory-rollback.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
+- [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
+- [A load mismatch goes unnoticed in a row with a long vector or string](bugs/load-mismatch-missed-for-rows-with-records.md)
 - [Under uWSGI's default fork, a worker with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
@@ -190,17 +195,21 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Fixed bugs
 
 - [A sharded search keeps running after its caller has left](bugs/abandoned-search-runs-on-shards.md)
+- [Accepting a loss on a sole voter kept the tokens of lost writes valid](bugs/accepted-loss-keeps-lost-tokens.md)
 - [An administrative request through an index node never ended if its log node fell silent](bugs/admin-request-hangs-on-index-node.md)
 - [One delete with over 1,024 array equalities stopped all replicas](bugs/array-delete-filter-stops-all-replicas.md)
 - [An overestimate of arrays blocked the first layout](bugs/array-estimate-blocks-first-layout.md)
 - [An overestimate of arrays kept a spare from rebuilding a lost shard](bugs/array-estimate-blocks-repair.md)
+- [Four batches with long arrays in their filters abort a node that holds one row](bugs/array-filters-exhaust-memory.md)
 - [Equality with a float32 array counts as two conditions](bugs/array-operands-exceed-condition-limit.md)
 - [Polars series and tables were refused as values](bugs/array-protocol-values-refused.md)
 - [Arrow and masked arrays lost time zones and nulls](bugs/arrow-array-values-change.md)
 - [An Arrow `date64` operand missed stored midnights](bugs/arrow-date64-operand-misses-midnight.md)
 - [21: one small update of wide rows aborted every replica](bugs/attribute-update-exhausts-memory.md)
 - [107: times, nullable integers and dataclasses were stored changed](bugs/attribute-values-change.md)
+- [A backup succeeded although its node was divergent or disputed](bugs/backup-continues-after-divergence.md)
 - [`backup` and `export` never ended if their node fell silent](bugs/backup-hangs-on-silent-node.md)
+- [`backup --overwrite` replaced a symbolic link and left its target old](bugs/backup-replaces-symbolic-link.md)
 - [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bugs/backup-waits-for-removed-node.md)
 - [`backup -` wrote a file named `-`](bugs/backup-writes-file-named-dash.md)
 - [41: one batch overloaded an idle sharded cluster](bugs/batch-overloads-idle-cluster.md)
@@ -210,6 +219,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Bulk writes to many collections made searches fail](bugs/bulk-writes-to-many-collections-add-up.md)
 - [Another busy process starves a node's costly requests](bugs/busy-machine-starves-costly-requests.md)
 - [Cancelled reads counted as server failures](bugs/cancelled-reads-fire-failure-alert.md)
+- [Searches missed a new row near the mean of all rows](bugs/central-row-missed-after-write.md)
 - [A revived membership that makes its own change is not stopped](bugs/changed-fork-is-never-stopped.md)
 - [After the queries change at equal distances, searches miss rare outliers](bugs/changed-queries-miss-rare-outliers.md)
 - [8: a running client moved to another cluster at one of its seed addresses](bugs/client-mixes-two-clusters.md)
@@ -225,13 +235,20 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [61: ids with colliding hashes slowed all writes](bugs/colliding-ids-slow-writes.md)
 - [Commands stayed with a first URL that had no leader](bugs/commands-stay-with-leaderless-node.md)
 - [Concurrent creations stalled a leader with many collections](bugs/concurrent-creations-stall-leader.md)
+- [Concurrent deletes by filter abort all replicas, and again when they replay the log](bugs/concurrent-filter-deletes-abort-all-replicas.md)
 - [Concurrent updates that add attributes to the same rows time out](bugs/concurrent-growing-updates-time-out.md)
 - [85: concurrent `.npy` imports overwrote each other's rows](bugs/concurrent-npy-imports-overwrite.md)
 - [An index saved during a `rebuild` request counted as its result](bugs/concurrent-save-cancels-rebuild.md)
 - [A connection refused deletes after the cluster version had risen](bugs/connection-keeps-old-cluster-version.md)
+- [With a limit of 256 open files, idle clients stop all voters](bugs/connections-exhaust-file-descriptors.md)
+- [Shard copies pulled from a fork, and skipped the cluster's deletes](bugs/copies-follow-fork.md)
+- [`score_threshold: 1` dropped identical vectors under `cosine`](bugs/cosine-of-identical-vector-below-one.md)
+- [A count or scan runs for seconds past its timeout_ms](bugs/count-ignores-timeout.md)
 - [Under a CPU quota, long reads delay cheap searches](bugs/cpu-quota-defeats-idle-priority.md)
+- [A power loss just after an upgrade made all members wait for a removed seed](bugs/crash-forgets-removed-seeds.md)
 - [An aligned CSV file keeps its padding](bugs/csv-aligned-quoted-vectors.md)
 - [A valid CSV file was refused for citations in its text](bugs/csv-citations-refused.md)
+- [A CSV column with a comma in every number became text](bugs/csv-decimal-commas-become-text.md)
 - [89: the CSV id `17.0` duplicated row `17`](bugs/csv-float-id.md)
 - [97: the byte-order mark of an appended gzip member entered an id](bugs/csv-gzip-append-changes-id.md)
 - [Spaces in two column names trimmed all text](bugs/csv-header-spaces-trim-text.md)
@@ -244,18 +261,23 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bugs/csv-stray-quotes-skip-valid-rows.md)
 - [Whether a CSV cell was trimmed depended on the length of its row's id](bugs/csv-trimming-depends-on-id-length.md)
 - [83: a stray quote in CSV dropped rows, with exit status 0](bugs/csv-unclosed-quote-drops-rows.md)
+- [Ctrl-C on `cluster up` made the nodes skip their shutdown](bugs/ctrl-c-skips-graceful-shutdown.md)
 - [The check for a cut-off node miscounted the quorum](bugs/cut-off-check-miscounts-quorum.md)
+- [An index node needed a second for each log node to detect its cutoff](bugs/cut-off-index-node-refuses-late.md)
 - [An index that reads a damaged record of a deleted row stops its node](bugs/damaged-deleted-row-stops-node.md)
 - [A replica with a load mismatch never finishes a state transfer](bugs/damaged-file-blocks-state-transfer.md)
 - [A member refused to start if its member history was damaged with its log](bugs/damaged-history-blocks-refill.md)
+- [Python dropped dataclass fields outside `__dict__`](bugs/dataclass-fields-dropped.md)
 - [The private fields of a dataclass were stored](bugs/dataclass-private-fields-stored.md)
 - [108: a NumPy timestamp killed the client's process](bugs/datetime64-aborts-process.md)
 - [Copies on dead index nodes suppressed the memory alarm](bugs/dead-copies-suppress-memory-alarm.md)
 - [A delayed write still restored a row after a restart, or behind a partition](bugs/delayed-write-survives-restart.md)
 - [34: one `delete_filter` with `$ne` stopped all writes for 4.5 s](bugs/delete-filter-stalls-cluster.md)
+- [One delete with many $in lists stalls the cluster for seconds](bugs/delete-filter-with-lists-stalls-cluster.md)
 - [Names of deleted attributes keep new ones unindexed](bugs/deleted-attribute-names-block-indexing.md)
 - [Deleting the long rows of a collection freed no disk space](bugs/deleted-long-rows-keep-disk.md)
 - [The recovered log of a deposed leader made the tokens of lost writes valid](bugs/deposed-leader-log-validates-lost-tokens.md)
+- [Import dropped the column of a directory partitioning](bugs/directory-partition-column-dropped.md)
 - [11: a restart ended a checksum dispute, and a damaged row replaced the right one](bugs/dispute-forgotten-spreads-wrong-rows.md)
 - [A dispute can outlast the emptying of the wrong replica](bugs/dispute-outlasts-emptied-opponent.md)
 - [A dispute with a dead replica stops the intact majority](bugs/dispute-with-dead-replica-stops-majority.md)
@@ -269,15 +291,20 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A doubled quote in one row let stray quotes merge two others](bugs/doubled-quote-allows-merged-rows.md)
 - [46: `remove-node` dropped the last ready copy if its replacement died during the drain](bugs/drain-drops-last-ready-copy.md)
 - [A drained index node that restarts within 5 s stays leaving](bugs/drained-node-stays-leaving-after-restart.md)
+- [The partition `priority=NULL` became a string](bugs/duckdb-null-partition-becomes-text.md)
 - [`NOT_FOUND` from `Dump` had no token](bugs/dump-not-found-lacks-token.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bugs/duplicate-after-purge-logs-deleted-row.md)
+- [`cluster up` on an emptied directory founded a second database](bugs/emptied-cluster-up-founds-second-database.md)
 - [1: a founder that refilled its disk elected itself](bugs/emptied-founder-diverges-without-fault.md)
 - [5: an emptied first replica without seeds founded a second database](bugs/emptied-founder-starts-second-database.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bugs/emptied-old-node-revives-abandoned-epoch.md)
+- [Python replaced an empty `api_key` by the environment's key](bugs/empty-api-key-uses-environment-key.md)
 - [A fully quoted file was refused if an empty line preceded its header](bugs/empty-line-hides-quoted-header.md)
 - [An empty `$nin` list passed the guard of deletes, and deleted every row](bugs/empty-nin-deletes-all-rows.md)
+- [An empty substitute for a missing member rolled the cluster back silently](bugs/empty-substitute-hides-lost-writes.md)
 - [45: one empty collection made a large layout rebuild forever](bugs/endless-relayout-empty-collection.md)
 - [44: the leader trained layouts forever with two collections on small index nodes](bugs/endless-training-two-collections.md)
+- [`TIDEGATE_ALLOW_PLAINTEXT=false` did not override the file](bugs/environment-cannot-disable-plaintext.md)
 - [Exhausted inodes raise no alarm, and stop reads](bugs/exhausted-inodes-stop-reads.md)
 - [36: index nodes stayed with a log node that was out of space](bugs/exhausted-log-node-expires-writes.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bugs/exhausted-node-ignores-deletes.md)
@@ -295,15 +322,22 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The recall of a filter that depends on the vectors was sometimes 0.94](bugs/filtered-recall-varies-with-model.md)
 - [A first layout on index nodes above their memory alarm stopped all upserts](bugs/first-layout-stops-writes.md)
 - [The planner refused a repair that fitted](bugs/fitting-repair-is-refused.md)
+- [An import of row numbers into a `float16` collection could not be repeated](bugs/float16-npy-import-not-repeatable.md)
 - [A float32 array operand got extra elements](bugs/float32-array-operand-changes.md)
 - [105: a float32 operand missed equal rows](bugs/float32-filter-misses-rows.md)
 - [Another secured cluster at one seed failed requests with `UNAUTHENTICATED`](bugs/foreign-seed-with-keys-fails-requests.md)
+- [A committed write raised `INVALID_TOKEN`](bugs/foreign-token-hides-committed-write.md)
+- [A fork was forgotten if its marker could not be created](bugs/fork-marker-lost.md)
+- [A forked or divergent node still supplied rows on some paths](bugs/forked-node-supplies-rows.md)
 - [A forwarded search keeps running after its caller has left](bugs/forwarded-search-survives-disconnect.md)
 - [7: nodes forwarded requests to another cluster at a removed member's address](bugs/forwarder-uses-removed-member-url.md)
 - [Founding a cluster from restored rows could fail a debug assertion of Raft](bugs/founding-from-rows-fails-assertion.md)
+- [A founding that failed once was not retried](bugs/founding-not-retried.md)
 - [48: on a disk that another program had filled, deletes freed nothing](bugs/full-disk-deletes-free-nothing.md)
+- [A follower with a full disk held each write until its timeout](bugs/full-disk-node-holds-writes.md)
 - [55: a full /dev/shm kept a replica out](bugs/full-shared-memory-stops-replica.md)
 - [After a recovery under a fast clock, two branches shared an epoch](bugs/future-epoch-makes-recoveries-collide.md)
+- [A preloaded gevent worker deadlocked while a replica was down](bugs/gevent-worker-deadlocks.md)
 - [Off-topic filtered searches on a graph had a recall of 0.8](bugs/graph-off-topic-filtered-recall.md)
 - [On a graph under `l2`, rare off-topic queries miss the recall if norms vary widely](bugs/graph-off-topic-recall-varied-norms.md)
 - [81: a rebuilt graph served before it was calibrated](bugs/graph-rebuild-dot-recall.md)
@@ -314,12 +348,15 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [127: a single node whose address had changed could not grow](bugs/growth-after-address-change.md)
 - [Three founders of six voters revived their membership](bugs/half-of-voters-revive-membership.md)
 - [A starting node answers nothing until its rows have loaded](bugs/healthz-silent-while-rows-load.md)
+- [The help-desk example kept a lost token after `load`](bugs/helpdesk-load-keeps-lost-token.md)
 - [104: the help-desk example overwrote a newer token](bugs/helpdesk-overwrites-newer-token.md)
 - [From 85% of a node's memory, its alarm outlasts scattered deletes](bugs/high-memory-alarm-ignores-deletes.md)
 - [The history of copies raised the memory alarm](bugs/history-raises-memory-alarm.md)
 - [139: HTTP refuses one attribute key that gRPC accepts](bugs/http-refuses-raw-value-key.md)
+- [A node with TLS sent its derived admin key to an `http://` seed](bugs/http-seed-exposes-admin-key.md)
 - [A sharded hybrid search fails beside a change of `text_attributes`](bugs/hybrid-search-fails-beside-new-text-attributes.md)
 - [33: behind a firewall that drops idle flows, each failover stopped writes for 60 s](bugs/idle-flows-delay-failover.md)
+- [Rows committed after `import` had exited](bugs/import-commits-after-failure.md)
 - [An import fails if its link suddenly slows](bugs/import-fails-after-link-slows.md)
 - [An import from a named pipe hung](bugs/import-named-pipe-hangs.md)
 - [99: an import over 5 Mbit/s or less failed](bugs/import-slow-uplink-fails.md)
@@ -340,15 +377,19 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [18: a costly write through an index node committed after its caller had left](bugs/index-node-write-survives-disconnect.md)
 - [136: a new cluster admitted the old one's index nodes](bugs/index-nodes-of-old-cluster-join-new-map.md)
 - [An outage of the index nodes clears their memory alarm, and no copy fits afterwards](bugs/index-outage-clears-memory-alarm.md)
+- [A search of the vector index ignored its time slice and its timeout](bugs/index-search-ignores-cancellation.md)
 - [An intact replica that is down during a dispute cannot win it](bugs/intact-replica-cannot-win-dispute.md)
+- [A signal's exception during a connect disabled the connection](bugs/interrupted-connect-disables-python-client.md)
 - [23: a crash during the removal of the leader stopped all elections](bugs/interrupted-leader-removal-deadlocks.md)
 - [124: an interrupted `member replace` still removed its member later](bugs/interrupted-replace-continues.md)
 - [One binary id that is not UTF-8 ended an import despite `--skip-invalid`](bugs/invalid-binary-id-aborts-import.md)
 - [A joining node refused a restore for the cluster version](bugs/joining-node-refuses-restore.md)
+- [Concurrent HTTP reads of vectors abort a node](bugs/json-responses-exceed-unsent-limit.md)
 - [119: the Python keepalive aborted a slow upload](bugs/keepalive-aborts-slow-upload.md)
 - [A write that waited for the verification of its key could restore a deleted row](bugs/key-verification-holds-write.md)
 - [20: a caller without a key held node memory through gRPC health](bugs/keyless-grpc-unbounded-memory.md)
 - [A reflection call without a key still held 115 MiB](bugs/keyless-reflection-holds-memory.md)
+- [After a kill, the previous index kind served](bugs/kill-after-rebuild-restores-old-kind.md)
 - [A killed index node skipped a `rebuild` that it had missed](bugs/killed-copy-skips-rebuild.md)
 - [114: one killed worker blocked `bulk_load` in all forked workers](bugs/killed-worker-blocks-bulk-load.md)
 - [A lagging node accepted creations beyond 10,000 collections](bugs/lagging-node-exceeds-collection-limit.md)
@@ -357,10 +398,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [42: with one shard 2 s behind, every search failed](bugs/lagging-shard-fails-all-searches.md)
 - [LangChain's time-weighted retriever could not add documents](bugs/langchain-add-refuses-retriever-arguments.md)
 - [With an `AsyncSession`, the LangChain store reported writes that it never sent](bugs/langchain-async-session-drops-writes.md)
+- [LangChain's `delete` succeeded if the collection of a condition was missing](bugs/langchain-delete-hides-missing-condition-collection.md)
 - [112: LangChain's delete ignored `conditions`](bugs/langchain-delete-ignores-conditions.md)
 - [LangChain's `add_documents` stored nothing from an iterator](bugs/langchain-drops-document-iterator.md)
 - [LangChain's `add_texts` ignored `session=`](bugs/langchain-ignores-session.md)
 - [110: LangChain's MMR search omitted a row that was being updated](bugs/langchain-mmr-drops-updated-row.md)
+- [`add_texts` raised `INVALID_ARGUMENT` after it had stored documents](bugs/langchain-partial-add-reports-not-applied.md)
 - [A LangChain delete that had partly applied raised a "did not apply" code](bugs/langchain-partial-delete-reports-not-applied.md)
 - [109: LangChain inverted relevance on an `l2` collection](bugs/langchain-relevance-ignores-metric.md)
 - [The repeat of a large LangChain delete raised a "did not apply" code](bugs/langchain-repeated-delete-reports-not-applied.md)
@@ -369,9 +412,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [134: a huge delete or a wide update resets all shard copies](bugs/large-delete-fails-sharded-searches.md)
 - [69: searches with a long `$in` list were never sampled](bugs/large-filter-recall.md)
 - [62: a filter of large floats blocked an I/O thread](bugs/large-float-filter-blocks-node.md)
+- [An idle node answers OVERLOADED forever to a large read](bugs/large-response-is-overloaded-forever.md)
 - [One write larger than the index nodes' free memory makes them discard their copies](bugs/large-write-discards-index-copies.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bugs/leader-certificate-stops-shards.md)
 - [Replacing the leader stops writes for as long as one follower lags](bugs/leader-replacement-stalls-writes.md)
+- [A leader whose entries did not arrive kept leading](bugs/leader-that-cannot-replicate-keeps-leading.md)
+- [After a reboot, a single node waited for an entry that only its learner had](bugs/learner-blocks-sole-voter-after-reboot.md)
+- [`proceed-without` lost a write that a running learner had](bugs/learner-makes-returning-member-drop-write.md)
 - [A load mismatch hides a dispute, and a wrong row replaces the intact copies](bugs/load-mismatch-hides-dispute.md)
 - [A replica with a load mismatch keeps serving its wrong row](bugs/load-mismatch-serves-wrong-row.md)
 - [A replica that loaded changed rows sends them as a checkpoint](bugs/load-mismatch-source-spreads-rows.md)
@@ -383,7 +430,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [56: `member add` failed if the new node's installation took over 15 s](bugs/long-installation-fails-member-add.md)
 - [A single search of over 6 s loses its watermark between its rounds](bugs/long-search-loses-watermark.md)
 - [120: a write with a long timeout got `REQUEST_EXPIRED` after a 130 s outage](bugs/long-write-expires-in-outage.md)
+- [A Python write that was never sent expired in a long partition](bugs/long-write-expires-in-partition.md)
 - [After the loss of the oldest zone, every member command is refused](bugs/lost-zone-blocks-member-commands.md)
+- [A lagging member fetched the state of a fork](bugs/member-catches-up-from-fork.md)
 - [17: merging tokens of two epochs dropped the later timestamp](bugs/merge-across-epochs-loses-token.md)
 - [A second merge across epochs dropped the session's newest row](bugs/merged-token-drops-newest-row.md)
 - [A merged token hid a write that a forced recovery lost](bugs/merged-token-hides-lost-write.md)
@@ -391,18 +440,22 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One follower with a memory alarm refused large updates](bugs/minority-alarm-refuses-updates.md)
 - [71: a rare filter that correlates with the vectors had a recall of 0.87](bugs/minority-filter-recall.md)
 - [A leader with a load mismatch acknowledges writes that are then lost](bugs/mismatched-leader-loses-write.md)
+- [A follower that missed attribute updates aborts at every start](bugs/missed-updates-abort-returning-replica.md)
 - [A single node without `log/` started as an empty database](bugs/missing-log-directory-founds-database.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bugs/missing-syncs-in-checkpoint-files.md)
 - [During an upgrade, a cut-off node held writes until their timeout](bugs/mixed-cluster-cut-off-write-waits.md)
 - [A later epoch on a node of 0.2.0 counts as another branch](bugs/mixed-cluster-reports-false-branch.md)
 - [Forced recoveries by two releases marked the healthy majority as diverged](bugs/mixed-recoveries-stop-majority.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bugs/mixed-recovery-diverges-survivor.md)
+- [The guide to switching models could revive a deleted note](bugs/model-switch-revives-deleted-note.md)
 - [A seed that is an alias is not awaited after it has moved to a new member](bugs/moved-alias-revives-membership.md)
 - [63: large `Multiplex` writes on one connection deadlock for 30 s](bugs/multiplex-budget-deadlock.md)
 - [Off-topic recall was 0.82 among large groups of near-duplicates](bugs/near-duplicate-off-topic-recall.md)
 - [On shards, searches missed new rows that are hits for many queries](bugs/new-hub-rows-missed-on-shards.md)
 - [A new member took all index nodes of its zone, and three copies of a shard became one](bugs/new-member-collapses-shard-copies.md)
 - [The documented nginx configuration deleted a collection twice](bugs/nginx-repeats-collection-delete.md)
+- [The documented nginx configuration repeated changes of keys and aliases](bugs/nginx-repeats-key-and-alias-changes.md)
+- [`list_node_ids` could be empty after the first request](bugs/node-ids-missing-after-first-request.md)
 - [Staged writes that changed no row stayed in memory](bugs/noop-staged-writes-leak-memory.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bugs/npy-appended-arrays-dropped.md)
 - [87: two concurrent `.npy` exports left a mismatched pair](bugs/npy-concurrent-exports-mismatch.md)
@@ -458,14 +511,19 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An incomplete layout filled the spare, and a lost shard was never rebuilt](bugs/partial-layout-blocks-spare.md)
 - [A follower that reaches only the leader delays or refuses large updates](bugs/partial-partition-refuses-updates.md)
 - [On the default index, rare queries between two large topics had a recall of 0.92](bugs/partitioned-two-topic-recall.md)
+- [Clients retried `OVERLOADED` freely beside a pending copy](bugs/pending-copy-bypasses-retry-budget.md)
+- [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
 - [77: filtered recall on 2-dimension points was 0.94](bugs/planar-region-filter-recall.md)
 - [Six mismatches with the contracts of Linux and of libraries](bugs/platform-contract-mismatches.md)
 - [`attributes=frame.to_struct()` cut Polars times to microseconds](bugs/polars-attribute-rows-lose-nanoseconds.md)
+- [A Float32 in a Polars struct was stored as 0.699999988](bugs/polars-float32-widened.md)
 - [A Polars Series lost its nanoseconds](bugs/polars-nanoseconds-truncated.md)
 - [Times in a Polars struct lose their nanoseconds](bugs/polars-struct-loses-nanoseconds.md)
+- [PostgreSQL's booleans and arrays became text](bugs/postgres-csv-types-become-text.md)
 - [After a power loss, a single node misses the loss of its log's end](bugs/power-loss-hides-lost-log-tail.md)
 - [`proceed-without` marked an intact participant as diverged](bugs/proceed-without-diverges-survivor.md)
 - [25: `proceed-without` failed if a node had missed a replacement](bugs/proceed-without-waits-for-replaced-member.md)
+- [A write that was in flight during a promotion could rest on a learner's log](bugs/promotion-commits-write-on-learner.md)
 - [A purge during a rebuild deleted the saved index](bugs/purge-during-rebuild-drops-index.md)
 - [A purge succeeded in the middle of a shard copy's snapshot](bugs/purge-during-shard-snapshot.md)
 - [Every purge failed after an index node's disk had been full](bugs/purge-fails-after-full-index-disk.md)
@@ -480,13 +538,16 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A purge through a lagging replica omitted a new member](bugs/purge-omits-new-nodes.md)
 - [A purge on an index node failed with "Directory not empty"](bugs/purge-races-with-shard-removal.md)
 - [A purge that timed out on a copy's indexes left its deleted rows](bugs/purge-timeout-leaves-rows.md)
+- [One flipped bit let a purge succeed with part of a row left](bugs/purge-trusts-damaged-block.md)
 - [Three smaller faults of the Python client](bugs/python-client-leads.md)
+- [A starting node's member list moved the Python client to another database](bugs/python-client-moves-to-other-cluster.md)
 - [106: a pytz datetime was stored one hour off](bugs/pytz-datetime-shifts-instant.md)
 - [A staged duplicate that waited during `purge` logged a deleted row](bugs/queued-duplicate-logs-purged-row.md)
 - [Updates whose rows grow while they wait skip the memory check](bugs/queued-updates-abort-replicas.md)
 - [`TidegateQuorumAtRisk` counted members without a vote](bugs/quorum-alert-counts-learners.md)
 - [125: the quorum alert missed a replica that was cut off or out of space](bugs/quorum-alert-misses-cut-off-replica.md)
 - [A leader without a quorum blocked `proceed-without`](bugs/quorumless-leader-blocks-proceed-without.md)
+- [A filter with few matches and many candidates was searched approximately](bugs/rare-conjunction-not-scored-exactly.md)
 - [72: rare unfiltered queries after easy traffic had a recall of 0.51 to 0.94](bugs/rare-unfiltered-query-recall.md)
 - [116: a read's retry waited on a paused node](bugs/read-retry-stalls-on-paused-node.md)
 - [The advice for replacing a failed node beside a reused URL stops the cluster](bugs/readded-member-blocks-replacement.md)
@@ -507,6 +568,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [135: three of four replicas dropped the old layout](bugs/relayout-vacates-most-replicas.md)
 - [The log of a deposed leader of 0.2.0 made the tokens of lost writes valid](bugs/released-leader-validates-lost-tokens.md)
 - [32: `member remove` counted a replica without space as up](bugs/remove-counts-exhausted-replica.md)
+- [`member remove` dropped the last intact voter beside a dead one](bugs/remove-last-intact-voter.md)
 - [A removed leader kept committing writes](bugs/removed-leader-counts-acknowledgements.md)
 - [A removed index node took copies again after a pause](bugs/removed-node-rejoins-after-pause.md)
 - [A removed node reported "catching up"](bugs/removed-node-reports-catching-up.md)
@@ -520,7 +582,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A repeat of an applied write got `OVERLOADED` while space was low](bugs/repeat-refused-for-space.md)
 - [101: a repeat after `OUTCOME_UNKNOWN` reported an applied write as not applied](bugs/repeat-reports-not-applied.md)
 - [After `member replace`, one old disk revived the old membership for good](bugs/replace-revives-old-members.md)
+- [The save of a replaced index gives rows the terms of other rows](bugs/replaced-index-saves-wrong-rows.md)
 - [The documented benchmark of the interfaces panicked](bugs/replay-example-panics.md)
+- [A replayed shard map made index nodes delete their copies](bugs/replayed-map-deletes-copies.md)
 - [A node's own reserve raised a disk alarm that stayed](bugs/reserve-raises-lasting-disk-alarm.md)
 - [A restart during a rebuild to another kind built the new index twice](bugs/restart-builds-new-kind-twice.md)
 - [128: a restart silently cancelled a `rebuild`](bugs/restart-cancels-rebuild.md)
@@ -534,8 +598,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A restore fails `/readyz` on all index nodes at once](bugs/restore-fails-index-node-readiness.md)
 - [A restore made `/readyz` fail on every replica at once](bugs/restore-fails-readiness-everywhere.md)
 - [A single node stays disputed after the restore that its status asks for](bugs/restore-keeps-load-mismatch.md)
+- [Restoring one collection took an alias from another](bugs/restore-moves-alias-of-other-collection.md)
 - [`backup --overwrite` during a restore put rows into other collections](bugs/restore-reads-replaced-backup.md)
 - [`restore` reported "nothing was restored" after it had replaced a collection](bugs/restore-repeat-reports-nothing-restored.md)
+- [`restore --collection` refused a collection that only a later segment had](bugs/resumed-backup-hides-collection.md)
 - [103: a retry at exactly 32 MiB reported an applied write as not applied](bugs/retry-exceeds-request-limit.md)
 - [A write without a `request_id` restored a deleted row](bugs/retry-without-request-id-restores-row.md)
 - [A member that returned after `proceed-without` made an index node keep lost rows](bugs/returning-member-keeps-lost-rows-in-shard.md)
@@ -544,6 +610,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [27: a node that was down while a peer restarted could not use its flush record](bugs/revoked-confirmation-blocks-restart.md)
 - [A revoked key gave `UNAVAILABLE` while half of the seeds were down](bugs/revoked-key-reports-unavailable.md)
 - [51: under an rlimit, a burst of reads raised an alarm that never ended](bugs/rlimit-alarm-never-ends.md)
+- [After a return to 0.3.0, no purge removed the saved indexes of 0.4.0](bugs/rollback-keeps-deleted-attributes.md)
 - [A resumed node of an abandoned epoch marked the healthy majority as diverged](bugs/running-abandoned-node-stops-majority.md)
 - [57: the leader deleted the staging collections of a running restore](bugs/running-restore-is-abandoned.md)
 - [117: the Rust client kept the index nodes of a lost cluster](bugs/rust-client-keeps-stale-index-nodes.md)
@@ -559,6 +626,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A second leader stall within 3 s takes up to 2 s to fail over](bugs/second-stall-delays-failover.md)
 - [118: clients never used a replica that returned at a new URL](bugs/seed-hides-moved-replica.md)
 - [A member started without seeds if its checkpoint predated the growth](bugs/seedless-member-starts-after-crash.md)
+- [With `log/` or `rows/` on another file system, a state transfer repeated forever](bugs/separate-log-volume-blocks-state-transfer.md)
+- [Python paired a set of ids with other rows](bugs/set-of-ids-pairs-wrong-rows.md)
+- [Changes of the shard map returned wrong error codes](bugs/shard-change-error-codes.md)
+- [1,024 shards aborted the index nodes](bugs/shard-count-aborts-index-nodes.md)
+- [Searches skipped shards by a limit that unlike searches had set](bugs/shard-limit-learned-from-other-searches.md)
+- [Concurrent batches abort the node that coordinates them](bugs/sharded-batches-exhaust-coordinator.md)
 - [A sharded cluster paced no bulk write, and its searches failed](bugs/sharded-bulk-writes-are-not-paced.md)
 - [38: a sharded `cluster up` deadlocked once its index nodes were marked down](bugs/sharded-cluster-up-restart-hangs.md)
 - [Searches over shards miss rare outliers](bugs/shards-miss-rare-outliers.md)
@@ -566,6 +639,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A returning replacement does not stop a revived membership whose log is shorter](bugs/short-fork-keeps-serving.md)
 - [A damaged replica ends its dispute when the opponent loses the end of its log](bugs/shortened-log-ends-dispute.md)
 - [A shrink to a divergent replica made its wrong rows the only ones](bugs/shrink-clears-divergence.md)
+- [A name's second address was never tried if its first was silent](bugs/silent-first-address-blocks-connections.md)
 - [The documented single cookie lost the token of a write](bugs/single-cookie-loses-token.md)
 - [A new single node occasionally never finished its start](bugs/single-founder-never-votes.md)
 - [4: a single node served without the end of its log](bugs/single-node-ignores-lost-log-tail.md)
@@ -596,6 +670,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A founder that returns to its machine from before a growth leads alone](bugs/sole-voter-record-survives-growth.md)
 - [3: a sole voter with seeds cut its damaged log](bugs/sole-voter-with-seeds-cuts-log.md)
 - [The staging collections of a restore counted toward the limit of collections](bugs/staging-collections-count-toward-limit.md)
+- [A write key exceeds the limits on collections and attribute depth through a restore](bugs/staging-name-bypasses-limits.md)
 - [A follower with older versions of rows skips the memory check of an update](bugs/stale-follower-skips-update-admission.md)
 - [13: a stopped Raft instance's installation rolled back its successor's rows](bugs/stale-installation-rolls-back-rows.md)
 - [An index node that missed a member's replacement joined another cluster](bugs/stale-member-list-joins-other-cluster.md)
@@ -604,6 +679,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A leader whose disk hangs looks healthy](bugs/stalled-leader-disk-goes-unnoticed.md)
 - [The log of a leader whose replication stalled could make the tokens of lost writes valid](bugs/stalled-leader-validates-lost-tokens.md)
 - [60: one stalled reader makes half of another key's large reads fail](bugs/stalled-reader-blocks-large-responses.md)
+- [Index nodes took the member list of a starting or forked log node](bugs/starting-node-lists-only-itself.md)
 - [A read during a state transfer returned an invalid token](bugs/state-transfer-issues-invalid-token.md)
 - [A replica that caught up by a state transfer skipped a `rebuild`](bugs/state-transfer-skips-rebuild.md)
 - [`status` did not name a full disk](bugs/status-hides-full-disk.md)
@@ -621,15 +697,18 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [6: `member replace` under the same replica number gave two leaders](bugs/takeover-leaves-two-voters.md)
 - [A text search loops between index nodes](bugs/text-search-loops-between-index-nodes.md)
 - [115: one failed thread start disabled a Python connection](bugs/thread-start-failure-disables-client.md)
+- [Deletes that timed out abort a replica that replays them](bugs/timed-out-deletes-crash-replaying-replica.md)
 - [78: filtered recall on tiny vectors was 0.005](bugs/tiny-vectors-filtered-recall.md)
 - [79: the graph's recall on tiny vectors was 0.004, and the metric said 1.0](bugs/tiny-vectors-graph-recall.md)
 - [137: tiny vectors all landed in one shard, and the map never settled](bugs/tiny-vectors-one-shard.md)
 - [A token dropped the rows of one write in hash order](bugs/token-drops-rows-in-hash-order.md)
+- [No critical alert fired while all replicas were down](bugs/total-outage-raises-no-critical-alert.md)
 - [A state transfer ended in a storage failure when its base had moved](bugs/transfer-base-moves.md)
 - [53: a state transfer looped on the receiver's own damaged file](bugs/transfer-reuses-damaged-file.md)
 - [123: the source of a state transfer kept the files of deleted rows](bugs/transfer-source-keeps-deleted-files.md)
 - [One temporary read error cut a replica's log for good](bugs/transient-read-error-cuts-log.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bugs/two-topic-queries-skip-shards.md)
+- [The TypeScript client downloaded the state of every index with each status](bugs/typescript-client-polls-all-indexes.md)
 - [A replica without a quorum keeps deleted rows in its log past the retention](bugs/uncommitted-tail-blocks-retention.md)
 - [47: spares replaced no failed node while a layout waited for memory](bugs/unfit-layout-stops-repairs.md)
 - [If no seed names a replacement, one old disk revives the old membership](bugs/unnamed-replacement-loses-writes.md)
@@ -650,6 +729,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [After an upgrade from 0.2.0, off-topic recall in a graph was 0.75](bugs/upgraded-graph-lacks-strata.md)
 - [A replica forgets its dispute when it is upgraded from 0.2.0](bugs/upgraded-replica-forgets-dispute.md)
 - [A sole voter from an earlier release set its damaged rows aside](bugs/upgraded-sole-voter-drops-rows.md)
+- [Python refused subclasses of `UUID` as attributes](bugs/uuid-subclass-refused.md)
 - [In uWSGI workers, every request of an inherited Python client timed out](bugs/uwsgi-worker-inherits-dead-connections.md)
 - [A semicolon in a file's only multiline note made `import` refuse it](bugs/valid-multiline-csv-is-refused.md)
 - [Writes that waited for a shard's memory blocked other requests](bugs/waiting-upserts-block-other-requests.md)
