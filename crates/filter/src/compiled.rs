@@ -210,8 +210,11 @@ impl<'a> Array<'a> {
             });
         }
         self.pass_count += 1;
-        let is_long_list = matches!(condition, Condition::In(keys) if keys.len() > values.len());
-        if is_long_list || self.pass_count.min(values.len()) <= SORT_PASS_COUNT {
+        let can_use_order = match condition {
+            Condition::In(keys) => keys.len() <= values.len(),
+            _ => matches!(condition, Condition::Compare(..)),
+        };
+        if !can_use_order || self.pass_count.min(values.len()) <= SORT_PASS_COUNT {
             let mut values = values.iter().inspect(|_| *lookup_count += 1);
             return values.any(|value| condition.matches_value(value));
         }

@@ -9,7 +9,7 @@ use std::fmt::Write;
 use std::ops::Range;
 
 use memchr::memchr2;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::json::JsonText;
 use crate::path::has_value_at;
@@ -27,6 +27,12 @@ const MAX_EXAMINED_CONDITIONS: usize = 256;
 /// Returns the hash that stands for `string` if it is long.
 pub fn hash_string(string: &str) -> u32 {
     xxh3_64(string.as_bytes()) as u32
+}
+
+/// Returns a hash that identifies `string`, if that is long. Its low 32 bits are its [`hash_string`].
+pub(crate) fn compute_digest(string: &str) -> Option<u128> {
+    (string.len() > MAX_SHORT_STRING_BYTES)
+        .then(|| xxh3_128(string.as_bytes()) << 32 | u128::from(hash_string(string)))
 }
 
 /// Replaces `elided` with the elided form of `json`. Returns false if it has no long string.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidegate_text::TermSet;
 
+use crate::elision::compute_digest;
 use crate::json::JsonText;
 use crate::path::{AttributeName, has_value_at};
 use crate::scalar::Scalar;
@@ -43,6 +44,10 @@ pub enum Condition {
     Compare(Comparison, Operand),
     /// The value or one of its elements is a string with all these terms, of which there is at least one.
     Match(Arc<TermSet>),
+    /// The value or one of its elements is a long string whose digest is in this sorted list. The low
+    /// 32 bits of a digest are the string's [hash](crate::elision::hash_string). Only the filter of
+    /// a grouped search has this condition.
+    InDigests(Arc<Vec<u128>>),
 }
 
 /// How a value must relate to an operand.
@@ -225,6 +230,8 @@ impl Condition {
             Self::Match(terms) => {
                 matches!(&value.scalar, Scalar::String(string) if terms.is_contained_in(string))
             }
+            Self::InDigests(digests) => matches!(&value.scalar, Scalar::String(string)
+                if compute_digest(string).is_some_and(|digest| digests.binary_search(&digest).is_ok())),
             Self::In(keys) if has_typed_key(keys) => contains_key(keys, value.get_key()),
             Self::In(keys) => contains_key(keys, &value.scalar),
             Self::Compare(comparison, operand) => {

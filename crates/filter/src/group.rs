@@ -5,6 +5,7 @@ use tidegate_core::limits::MAX_ATTRIBUTE_PATH_BYTES;
 use tidegate_core::validation::{quote, validate_range};
 use tidegate_core::{Error, Result};
 
+use crate::elision::compute_digest;
 use crate::json::JsonText;
 use crate::path::find_values;
 use crate::scalar::Scalar;
@@ -61,20 +62,27 @@ impl GroupAttribute {
         (!is_elided).then_some(values)
     }
 
-    /// Returns the JSON text of a filter for the rows that have none of `excluded`, and one of
-    /// `included` unless that is empty.
+    /// Returns the input of [`Filter::parse_group_filter`](crate::Filter::parse_group_filter) for the
+    /// rows that have none of `excluded`, and one of `included` unless that is empty. It is empty if
+    /// both are. A long string takes only the space of its digest.
     pub fn format_filter(&self, included: &[&GroupValue], excluded: &[&GroupValue]) -> String {
-        let operators = [("$in", included), ("$nin", excluded)].into_iter();
-        let conditions =
-            operators
-                .filter(|(_, values)| !values.is_empty())
-                .map(|(operator, values)| {
-                    let operands = Vec::from_iter(values.iter().map(|value| &*value.json));
-                    format!(r#""{operator}":[{}]"#, operands.join(","))
-                });
-        match Vec::from_iter(conditions).join(",") {
-            conditions if conditions.is_empty() => String::new(),
-            conditions => format!("{{{}:{{{conditions}}}}}", serde_json::Value::from(&*self.0)),
+        if included.is_empty() && excluded.is_empty() {
+            return String::new();
         }
+        let [included, excluded] = [included, excluded].map(|values| {
+            let (mut texts, mut digests) = (Vec::new(), Vec::new());
+            for value in values {
+                if let Scalar::String(string) = &value.key
+                    && let Some(digest) = compute_digest(string)
+                {
+                    digests.push(digest.to_string());
+                } else {
+                    texts.push(&*value.json);
+                }
+            }
+            format!("[[{}],[{}]]", texts.join(","), digests.join(","))
+        });
+        let name = serde_json::Value::from(&*self.0);
+        format!("{{{name}:[{included},{excluded}]}}")
     }
 }

@@ -99,6 +99,7 @@ impl Filter {
             operand_count: expression.sum_over_conditions(&|condition| match condition {
                 Condition::In(operands) => operands.len().max(1),
                 Condition::EqualsArray(operands) => operands.len().max(1),
+                Condition::InDigests(digests) => digests.len(),
                 _ => 1,
             }),
             pass_count: 1
@@ -130,6 +131,11 @@ impl Filter {
     /// delete would. Reads have had the meaning of version 3 since version 1.
     pub fn parse_for_read(json: &str, version: ClusterVersion) -> Result<Self> {
         Self::parse_at_version(json, version.max(ClusterVersion::V3))
+    }
+
+    /// Parses a result of [`GroupAttribute::format_filter`] that is not empty.
+    pub fn parse_group_filter(json: &str) -> Result<Self> {
+        parser::parse_group_filter(json).map(Self::new)
     }
 
     /// Returns whether a row passes. `attributes` is a JSON object without duplicate names.

@@ -1,9 +1,11 @@
 //! Turns the JSON text of a filter into an [`Expression`].
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_FILTER_DEPTH};
 use tidegate_core::validation::{quote, validate_range};
 use tidegate_core::{ClusterVersion, Error, Result};
@@ -57,6 +59,34 @@ pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Expres
         MAX_MATCH_CONDITIONS,
     )?;
     Ok(expression)
+}
+
+/// Parses `{name: [included, excluded]}`, which are each `[values, digests]`.
+pub(crate) fn parse_group_filter(json: &str) -> Result<Expression> {
+    let groups: BTreeMap<String, [(&RawValue, Vec<u128>); 2]> = serde_json::from_str(json)
+        .map_err(|error| Error::invalid_argument(format!("group_filter is malformed: {error}")))?;
+    let (version, mut operands) = (ClusterVersion::CURRENT, Vec::new());
+    for (name, lists) in groups {
+        let name = AttributeName::new(&name, version);
+        for ((values, mut digests), is_excluded) in lists.into_iter().zip([false, true]) {
+            let (values, mut leaves) = (JsonText::new(values.get()), Vec::new());
+            if count_elements(values) > 0 {
+                leaves.push(build_leaf(
+                    &name,
+                    parse_membership(values, &Path::Root, version)?,
+                ));
+            }
+            if !digests.is_empty() {
+                digests.sort_unstable();
+                leaves.push(build_leaf(&name, Condition::InDigests(Arc::new(digests))));
+            }
+            match is_excluded {
+                true => operands.extend(leaves.into_iter().map(negate)),
+                false => operands.extend((!leaves.is_empty()).then(|| join_any(leaves))),
+            }
+        }
+    }
+    Ok(join_all(operands))
 }
 
 /// The position of a value in the filter, for error messages.

@@ -275,3 +275,12 @@ fn only_version_3_counts_two_array_equalities_as_one_condition() {
         }
     }
 }
+
+#[test]
+fn a_match_finds_any_element_of_a_long_array_after_many_other_conditions_on_it() {
+    let words = Vec::from_iter((10..50).map(|number| format!("word{number}")));
+    let mut conditions = Vec::from_iter((0..20).map(|bound| json!({"tags": {"$lt": bound}})));
+    conditions.push(json!({"tags": {"$match": "word30"}}));
+    let filter = Filter::parse(&json!({"$or": conditions}).to_string()).unwrap();
+    assert!(filter.matches(&json!({"tags": words}).to_string()));
+}

@@ -66,7 +66,7 @@ impl SearchQuery<'_> {
 pub struct Round {
     /// The number of hits.
     pub k: usize,
-    /// The JSON text of a filter that the hits must pass too, or empty.
+    /// A [filter](GroupAttribute::format_filter) that the hits must pass too, or empty.
     pub group_filter: String,
 }
 
@@ -75,7 +75,7 @@ pub fn add_group_filter(filter: Option<&Filter>, group_filter: &str) -> Result<O
     if group_filter.is_empty() {
         return Ok(filter.cloned());
     }
-    let group_filter = Filter::parse(group_filter)?;
+    let group_filter = Filter::parse_group_filter(group_filter)?;
     Ok(Some(match filter {
         Some(filter) => filter.intersect(&group_filter),
         None => group_filter,

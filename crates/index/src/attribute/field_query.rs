@@ -80,6 +80,7 @@ impl FieldTerms<'_> {
                 ranges.sort_by(|left, right| left.start.cmp(&right.start));
                 ranges.dedup();
             }
+            Condition::InDigests(_) => {}
             Condition::EqualsArray(_) if is_certain => {}
             Condition::EqualsArray(operands) => ranges.extend(match operands.first() {
                 Some(operand) => self.find_equal_terms(&operand.scalar, false),
@@ -112,6 +113,7 @@ impl FieldTerms<'_> {
         };
         let hashes: BTreeSet<u32> = match condition {
             Condition::In(keys) => keys.iter().filter_map(find_hash).collect(),
+            Condition::InDigests(digests) => digests.iter().map(|&digest| digest as u32).collect(),
             Condition::EqualsArray(operands) => operands
                 .iter()
                 .take(1)

@@ -2,6 +2,8 @@
 
 use tidegate_core::command::Operation;
 use tidegate_core::{ErrorCode, IndexKind, Metric, RowKey, Timestamp};
+use tidegate_filter::GroupAttribute;
+use tidegate_index::grouping::Grouping;
 use tidegate_index::{ReadTarget, SearchQuery};
 
 use crate::fixture::*;
@@ -262,4 +264,39 @@ fn hits_keep_their_order_when_float32_products_underflow() {
         });
         assert_eq!(actual, expected, "{metric}");
     }
+}
+
+#[test]
+fn a_grouped_search_fills_groups_whose_values_exceed_the_limit_of_a_filter() {
+    const GROUP_COUNT: u64 = 70;
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::L2);
+    let prefix = "x".repeat(62_000);
+    // The rows in the middle have groups of their own, which fill the first round.
+    let create_row = |number: u64| {
+        let attributes = match (number / GROUP_COUNT, number % GROUP_COUNT) {
+            (1, _) => format!(r#"{{"parent":"{number}"}}"#),
+            (_, 0) => r#"{"parent":"short"}"#.to_owned(),
+            (_, group) => format!(r#"{{"parent":"{prefix}{group}"}}"#),
+        };
+        TestRow {
+            number,
+            vector: vec![number as f32; DIMENSION],
+            attributes,
+        }
+    };
+    fixture.load(&Vec::from_iter((0..3 * GROUP_COUNT).map(create_row)));
+    fixture.wait_until_indexed();
+    let query = SearchQuery {
+        grouping: Some(Grouping {
+            attribute: &GroupAttribute::parse("parent").unwrap(),
+            size: 2,
+            is_fused: false,
+        }),
+        ..build_query(&[0.0; DIMENSION], GROUP_COUNT as usize)
+    };
+    let expected = (0..GROUP_COUNT).chain(2 * GROUP_COUNT..3 * GROUP_COUNT);
+    assert_eq!(
+        search_numbers(&fixture.open_view(), &query),
+        Vec::from_iter(expected)
+    );
 }
