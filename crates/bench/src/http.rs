@@ -216,6 +216,7 @@ impl HttpBalancer {
             score: hit.score,
             commit_timestamp: hit.commit_timestamp,
             attributes: Box::<str>::from(hit.attributes).into(),
+            ..Hit::default()
         });
         Ok(SearchResponse {
             hits: hits.collect(),

@@ -48,12 +48,22 @@ impl ScoreScale {
         }
     }
 
+    /// Returns the score of a row at `distance` if it underflows in float32, and otherwise 0.
+    #[inline]
+    pub fn to_tiny_score(self, distance: f64) -> f64 {
+        match self {
+            _ if self.to_score(distance).is_normal() => 0.0,
+            Self::Similarity => 0.0 - distance,
+            Self::Euclidean => distance.sqrt(),
+        }
+    }
+
     /// Returns a distance whose score is exactly `score`.
     #[inline]
-    pub fn to_distance(self, score: f32) -> f64 {
+    pub fn to_distance(self, score: impl Into<f64>) -> f64 {
         match self {
-            Self::Similarity => 0.0 - f64::from(score),
-            Self::Euclidean => f64::from(score).powi(2),
+            Self::Similarity => 0.0 - score.into(),
+            Self::Euclidean => score.into().powi(2),
         }
     }
 
@@ -109,7 +119,7 @@ impl Rank {
     }
 
     /// Returns the rank of a row with `score`.
-    pub fn from_score(scale: ScoreScale, score: f32, is_own_row: bool) -> Self {
+    pub fn from_score(scale: ScoreScale, score: impl Into<f64>, is_own_row: bool) -> Self {
         let distance = scale.to_distance(score);
         if is_own_row {
             Self::for_own_row(scale, distance)

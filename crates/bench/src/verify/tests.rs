@@ -89,6 +89,7 @@ impl Fixture {
                 score: compute_cosine(query, &self.vectors.create_row_vector(version)),
                 commit_timestamp,
                 attributes: self.vectors.settings.schema.format_attributes(version),
+                ..Hit::default()
             })
             .collect();
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));

@@ -106,6 +106,8 @@ pub struct Hit<'a> {
     pub id: &'a str,
     /// The cosine similarity, the dot product or the Euclidean distance.
     pub score: f32,
+    /// See [`ScoreScale::to_tiny_score`].
+    pub tiny_score: f64,
     /// When this version was written.
     pub commit_timestamp: Timestamp,
     /// The row's attributes.
@@ -304,6 +306,7 @@ impl ReadView {
             Hit {
                 id: row.id,
                 score: get_score(hit.rank),
+                tiny_score: scale.to_tiny_score(hit.rank.get_distance()),
                 commit_timestamp: row.commit_timestamp,
                 attributes: row.attributes,
             }

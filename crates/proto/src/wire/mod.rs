@@ -212,6 +212,7 @@ pub struct HitRef<'a> {
     pub score: f32,
     pub commit_timestamp: u64,
     pub attributes: Cow<'a, str>,
+    pub tiny_score: f64,
 }
 
 impl From<&HitRef<'_>> for crate::Hit {
@@ -221,6 +222,7 @@ impl From<&HitRef<'_>> for crate::Hit {
             score: hit.score,
             commit_timestamp: hit.commit_timestamp,
             attributes: hit.attributes.to_string(),
+            tiny_score: hit.tiny_score,
         }
     }
 }
@@ -299,6 +301,9 @@ fn encode_hits(hits: &[HitRef<'_>], buffer: &mut Vec<u8>) {
             fields[6..].copy_from_slice(&hit.commit_timestamp.to_le_bytes());
             buffer.extend_from_slice(&fields);
             encode_text(4, &hit.attributes, buffer);
+            if hit.tiny_score != 0.0 {
+                prost::encoding::double::encode(5, &hit.tiny_score, buffer);
+            }
         });
     }
 }

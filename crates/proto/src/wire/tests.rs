@@ -131,11 +131,12 @@ fn a_frame_splits_into_its_requests() {
 fn borrowed_responses_encode_like_the_generated_messages() {
     for length in (0..140).chain(8150..8200).chain([20_000, 3 << 20]) {
         let attributes = "x".repeat(length);
-        let hits = [(); 2].map(|()| HitRef {
+        let hits = [0.0, 1e-50].map(|tiny_score| HitRef {
             id: "row",
             score: 0.5,
             commit_timestamp: 9,
             attributes: attributes.as_str().into(),
+            tiny_score,
         });
         let mut partial = PartialResult {
             collection_id: 4,

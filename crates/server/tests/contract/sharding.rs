@@ -148,6 +148,41 @@ async fn an_own_row_wins_ties_with_and_without_shards() {
 }
 
 #[tokio::test]
+async fn shards_keep_the_order_of_scores_that_underflow() {
+    const COLLECTION: &str = "/v1/collections/tiny";
+    let cluster = ShardedCluster::start(2, 2).await;
+    let settings = json!({"dimension": 2, "metric": "dot"});
+    let log_node = &cluster.log_node;
+    let reply = log_node.send(Method::PUT, COLLECTION, settings).await;
+    reply.expect_success();
+    // The best rows have the last ids.
+    let create_row = |index: u32| {
+        let vector = [f64::from(index) * 1e-27, 1e-27];
+        json!({"id": format!("row-{index}"), "vector": vector, "attributes": {"group": index}})
+    };
+    let write = json!({"upserts": Vec::from_iter((10..50).map(create_row))});
+    let [write_path, search_path] = ["write", "search"].map(|name| format!("{COLLECTION}/{name}"));
+    let reply = log_node.post(&write_path, write).await;
+    let token = &reply.expect_success()["token"];
+    for node in cluster.list_nodes() {
+        for search in [
+            json!({"vector": [1e-25, 0], "k": 3}),
+            json!({"vector": [1e-25, 0], "k": 3, "exact": true}),
+            json!({"vector": [1e-25, 0], "k": 3, "group_by": "group"}),
+        ] {
+            let body = add_token(search.clone(), token);
+            let reply = node.post(&search_path, body).await;
+            let body = reply.expect_success();
+            assert_eq!(
+                get_ids(&body["hits"]),
+                ["row-49", "row-48", "row-47"],
+                "{search}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn every_node_answers_like_a_cluster_without_shards() {
     let (cluster, reference) = tokio::join!(ShardedCluster::start(3, 3), TestNode::start());
     let token = write_rows(&cluster.index_nodes[0], 1).await;

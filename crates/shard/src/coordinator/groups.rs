@@ -1,12 +1,13 @@
 //! Runs the rounds of a [grouped search](tidegate_index::grouping) on shards, at the watermark of its attempt.
 
-use tidegate_core::{Result, RowKey};
-use tidegate_index::collector::{Rank, Ranked};
+use tidegate_core::Result;
+use tidegate_index::collector::Ranked;
 use tidegate_index::grouping::{GroupedSearch, Grouping, add_group_filter};
 use tidegate_proto::Hit;
 
 use super::Search;
 use super::attempt::Attempt;
+use super::merge::rank_hit;
 use super::plan::SearchPlan;
 
 impl Attempt<'_> {
@@ -26,9 +27,8 @@ impl Attempt<'_> {
             let merged = self.run_search(&part, plan.take()).await?;
             let scale = merged.scale;
             let hits = merged.into_hits().into_iter().map(|mut hit| {
-                let is_own_row = self.batch.own_rows.contains(&RowKey::from_id(&hit.id));
                 let values = grouping.attribute.list_values(&hit.attributes);
-                let rank = Rank::from_score(scale, hit.score, is_own_row);
+                let rank = rank_hit(scale, &hit, self.batch.own_rows);
                 let key = std::mem::take(&mut hit.id);
                 (
                     Ranked {

@@ -4,6 +4,15 @@ use tidegate_core::RowKey;
 use tidegate_index::collector::{Collector, Rank, ScoreScale};
 use tidegate_proto::Hit;
 
+/// Returns the rank that `hit` had on the node that found it.
+pub(super) fn rank_hit(scale: ScoreScale, hit: &Hit, own_rows: &[RowKey]) -> Rank {
+    let is_own_row = !own_rows.is_empty() && own_rows.contains(&RowKey::from_id(&hit.id));
+    match hit.tiny_score {
+        0.0 => Rank::from_score(scale, hit.score, is_own_row),
+        score => Rank::from_score(scale, score, is_own_row),
+    }
+}
+
 /// The best hits so far, each with the first shard that returned it. With overlap, several shards can
 /// return the same version of a row.
 pub(super) struct MergedHits {
@@ -42,12 +51,7 @@ impl MergedHits {
 
     fn collect_hits(&mut self, hits: Vec<Hit>, shard: Option<u32>, own_rows: &[RowKey]) {
         for mut hit in hits {
-            let distance = self.scale.to_distance(hit.score);
-            let rank = if !own_rows.is_empty() && own_rows.contains(&RowKey::from_id(&hit.id)) {
-                Rank::for_own_row(self.scale, distance)
-            } else {
-                Rank::new(distance)
-            };
+            let rank = rank_hit(self.scale, &hit, own_rows);
             let id = std::mem::take(&mut hit.id);
             self.collector.insert(rank, id, (hit, shard));
         }

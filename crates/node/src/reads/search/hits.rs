@@ -47,6 +47,7 @@ pub(crate) fn find_hits<'a>(
             score: hit.score,
             commit_timestamp: hit.commit_timestamp.0,
             attributes,
+            tiny_score: hit.tiny_score,
         });
     }
     for (index, stored) in long_attributes {

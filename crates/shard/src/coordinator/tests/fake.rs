@@ -134,7 +134,7 @@ impl State {
                 id: id.to_owned(),
                 score: (position - center).abs(),
                 commit_timestamp: timestamp.0,
-                attributes: String::new(),
+                ..Hit::default()
             })
             .collect();
         hits.sort_by(|left, right| {
