@@ -22,6 +22,7 @@ use tidegate_index::ReadTarget;
 use tidegate_log::{ChecksumState, ReplicatedLog};
 use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag};
 use tidegate_store::difference::compute_fingerprint;
+use tidegate_store::disk::{DamagedRow, run_disk_read};
 use tidegate_store::{Row, Slot, Snapshot, TableView};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -207,7 +208,23 @@ impl Dump {
     }
 
     /// Appends the next `DumpResponse` to `buffer`, or returns false after the last one.
-    pub fn encode_next_message(&mut self, buffer: &mut Vec<u8>) -> bool {
+    ///
+    /// # Errors
+    ///
+    /// `FAILED_PRECONDITION` at a damaged row, unless the dump can wait for a peer to repair it.
+    pub fn encode_next_message(&mut self, buffer: &mut Vec<u8>) -> Result<bool> {
+        if self.source.log.list_members().len() > 1 {
+            return Ok(self.run_phases(buffer));
+        }
+        let (has_message, _) = run_disk_read(|| self.run_phases(buffer)).map_err(|DamagedRow| {
+            let message = "a row is damaged, and the node has no peer; delete or overwrite the row \
+                           that its log names";
+            Error::new(ErrorCode::FailedPrecondition, message)
+        })?;
+        Ok(has_message)
+    }
+
+    fn run_phases(&mut self, buffer: &mut Vec<u8>) -> bool {
         let start_length = buffer.len();
         while buffer.len() == start_length {
             let phase = std::mem::replace(&mut self.phase, Phase::End);

@@ -52,7 +52,11 @@ async fn fetch_local_rows(client: &Client) -> Result<Value> {
 
 async fn start_with_notes() -> Result<Fixture> {
     let fixture = Fixture::start(3).await?;
-    let client = &fixture.clients[2];
+    write_notes(&fixture.clients[2]).await?;
+    Ok(fixture)
+}
+
+async fn write_notes(client: &Client) -> Result<()> {
     client
         .call_until_success(Method::DELETE, "", json!({}))
         .await?;
@@ -62,8 +66,7 @@ async fn start_with_notes() -> Result<Fixture> {
         let attributes = json!({"text": format!("note {row} ").repeat(10 * row)});
         json!({"id": row.to_string(), "vector": vec![row + 1; LONG_DIMENSION], "attributes": attributes})
     }));
-    client.write(json!({"upserts": upserts})).await?;
-    Ok(fixture)
+    client.write(json!({"upserts": upserts})).await.map(drop)
 }
 
 fn build_updates() -> Value {
@@ -176,5 +179,37 @@ async fn overwritten_and_truncated_records_are_repaired_without_replacing_the_st
     for entry in fs::read_dir(&node.description.data_dir)? {
         ensure!(!entry?.file_name().to_string_lossy().starts_with("corrupt-"));
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_of_a_damaged_record_fails_and_leaves_a_single_node_running() -> Result<()> {
+    let mut fixture = Fixture::start(1).await?;
+    let client = fixture.clients[0].clone();
+    write_notes(&client).await?;
+    // The start maps the rows from their file, and the indexer has read them before the damage.
+    fixture.cluster.nodes[0].terminate().await?;
+    fixture.recover().await?;
+    let search = json!({"id": "0", "k": 1, "consistency": "strong"});
+    client
+        .call_until_success(Method::POST, "/search", search)
+        .await?;
+    let description = &fixture.cluster.nodes[0].description;
+    let path = find_record_file(&description.data_dir.join("rows"))?;
+    let file = File::options().write(true).open(path)?;
+    file.write_all_at(&[0x55; 4096], 50_000)?;
+
+    let directory = tempfile::tempdir()?;
+    let run_backup = || {
+        let mut backup = std::process::Command::new(BINARY);
+        backup.arg("backup").arg(directory.path().join("backup"));
+        backup.args(["--url", &description.url]).output()
+    };
+    let output = run_backup()?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("a row is damaged"), "{message}");
+    client.write(build_overwrites()).await?;
+    let output = run_backup()?;
+    assert!(output.status.success(), "{output:?}");
     Ok(())
 }

@@ -18,6 +18,7 @@ mod liveness;
 mod monitoring;
 mod nested_paths;
 mod purge;
+mod queued_writes;
 mod repeats;
 mod restarts;
 mod shard_commands;

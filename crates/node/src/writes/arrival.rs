@@ -36,6 +36,17 @@ pub(super) fn find_arrival(clock: &ArrivalClock, options: &WriteOptions) -> Opti
     }
 }
 
+/// Returns the `arrival` of the writes without a `request_id` that the node began to read at
+/// `received_at`, if it has stalled since.
+pub(super) fn find_stalled_arrival(
+    clock: &ArrivalClock,
+    received_at: Duration,
+) -> Option<proto::LogTime> {
+    clock
+        .locate_stall(received_at, read_boot_time())
+        .map(encode_position)
+}
+
 /// Returns whether `options` has an arrival that shows no delay on the way to the next node.
 pub(crate) fn has_unanchored_arrival(options: &WriteOptions) -> bool {
     let position = options.arrival.map(decode_position);

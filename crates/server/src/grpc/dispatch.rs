@@ -152,7 +152,10 @@ impl RequestGroup {
             .kind
             .filter(|_| service.authenticator.is_verified(caller))
         {
-            for output in service.node.start_batch(kind, self.requests) {
+            for output in service
+                .node
+                .start_batch(kind, self.requests, self.received_at)
+            {
                 let group = Arc::clone(&group);
                 let finish = move |output| group.finish_batch(kind.into(), output);
                 pending.push(output.map(finish).boxed());

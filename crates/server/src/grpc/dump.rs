@@ -85,13 +85,14 @@ async fn send_messages(
     loop {
         let step = tokio::task::spawn_blocking(move || {
             let mut message = vec![0; PREFIX_BYTES];
-            dump.encode_next_message(&mut message).then(|| {
+            let has_message = dump.encode_next_message(&mut message)?;
+            Ok::<_, Error>(has_message.then(|| {
                 let prefix = create_prefix(message.len() - PREFIX_BYTES);
                 message[..PREFIX_BYTES].copy_from_slice(&prefix);
                 (message.into(), dump)
-            })
+            }))
         });
-        let Some((message, rest)) = step.await.map_err(|_| create_stop_error())? else {
+        let Some((message, rest)) = step.await.map_err(|_| create_stop_error())?? else {
             return Ok(());
         };
         dump = rest;

@@ -27,10 +27,10 @@ use super::create_trailers;
 use super::dispatch::{GroupQueue, RequestGroup, split_frame};
 use super::framing::{MessageReader, PREFIX_BYTES, WaitingStreams, create_prefix};
 use super::pending::{Completion, PendingRequests};
-use crate::payload::BULK_PAYLOAD_BYTES;
+use crate::payload::{BULK_PAYLOAD_BYTES, Payload};
 use crate::security::Caller;
 use crate::service::Service;
-use crate::transport::set_bulk_connection;
+use crate::transport::{Backlog, set_bulk_connection};
 
 /// A frame has this much room for other requests beside one of the largest size.
 const EXTRA_FRAME_BYTES: usize = 4 << 20;
@@ -114,6 +114,7 @@ pub(super) struct MultiplexStream {
     caller: Caller,
     max_request_bytes: usize,
     reader: MessageReader,
+    backlog: Backlog,
     upload_reporter: Option<UploadReporter>,
     /// A bulk frame on its thread pool.
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
@@ -152,6 +153,7 @@ impl MultiplexStream {
             caller,
             max_request_bytes,
             upload_reporter: reports_uploads.then(UploadReporter::default),
+            backlog: Backlog::default(),
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),
@@ -162,6 +164,22 @@ impl MultiplexStream {
             outcome: None,
             is_finished: false,
         }
+    }
+
+    /// Polls for the next frame, which it dates by the start of the stream's backlog.
+    fn poll_payload(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
+        let mut poll = self.reader.poll_message(context);
+        match &mut poll {
+            Poll::Ready(Ok(Some(Payload {
+                received_at: Some(time),
+                ..
+            }))) => *time = self.backlog.record_data(|| *time),
+            Poll::Pending if !self.reader.has_partial_message() => {
+                self.backlog.record_pending_read();
+            }
+            _ => {}
+        }
+        poll
     }
 
     /// Queues the requests of every frame that has arrived, within the in-flight limits.
@@ -176,7 +194,7 @@ impl MultiplexStream {
                 self.splitting = None;
                 groups?
             } else {
-                match self.reader.poll_message(context)? {
+                match self.poll_payload(context)? {
                     Poll::Ready(Some(payload)) if payload.as_slice().len() > BULK_PAYLOAD_BYTES => {
                         let (service, caller) = (self.service.clone(), self.caller.clone());
                         let size_bytes = payload.as_slice().len();

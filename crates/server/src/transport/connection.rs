@@ -29,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::backlog::{Backlog, BacklogStream};
 use super::connection_table::{ConnectionTable, Registration, compute_client_limit};
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
@@ -203,12 +204,20 @@ impl Acceptor {
         };
         let stream =
             SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
-        let handler = service_fn(|request: Request<Incoming>| {
+        let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
+        let stream = BacklogStream {
+            stream,
+            backlog: backlog.clone(),
+        };
+        let handler = service_fn(|mut request: Request<Incoming>| {
             if !has_request.swap(true, Ordering::Relaxed) {
                 registration.establish();
             }
             // An HTTP/2 connection may carry ordinary requests beside a bulk one.
             let is_sequential = request.version() < Version::HTTP_2;
+            if is_sequential && let Some(start) = backlog.lock().record_request() {
+                request.extensions_mut().insert(start);
+            }
             let select_thread = move |size: SizeHint| {
                 if is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64 {
                     set_bulk_connection(true);

@@ -1,5 +1,6 @@
 //! Sockets and threads: one port for HTTP/1.1, HTTP/2, TLS and the peer protocol.
 
+mod backlog;
 mod connection;
 mod connection_table;
 mod executor;
@@ -10,6 +11,7 @@ mod socket;
 mod stall_monitor;
 mod unsent;
 
+pub(crate) use backlog::{Backlog, BacklogStart};
 pub(crate) use connection::Acceptor;
 pub(crate) use connection_table::check_file_limit;
 pub(crate) use pool::set_bulk_connection;
