@@ -21,9 +21,12 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `a_minority_that_does_not_hear_the_leader_cannot_depose_it`, `a_leader_on_a_slow_link_hands_over`, `the_leader_stays_when_all_links_are_slow` | They required one term for 4 s, but a leader whose thread stalls for about 150 ms is rightly replaced. | They run on the simulated clock (`simulate --scenario`), with the same faults and periods, for three seeds. |
 | `a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower` | Its last check counted the leader's bytes. The leader rightly sends the entries itself while the relays are 100 ms late, and it can be replaced. | That check is now `a_returning_follower_pulls_from_its_zone`, on the simulated clock, with the same sizes and limit. |
 | `two_restored_founders_wait_for_peers_that_connect_late`, and its twin for a sole voter | The peers had 2 s to start before the discovery period ended. | The period outlasts the test, which also asserts that the default covers its wait. |
+| `a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused`, and its twin for a divergent voter | An election during a removal gives `OUTCOME_UNKNOWN`, whose message says to repeat the change. | They use the harness's `complete_removal` and `repeat_change`, and expect the same final results. |
+| `an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_write` | After a stall of the leader, the delayed nodes elected another, so the write that the test needs was never appended. | They hear only the leader in that step. |
+| `an_update_of_rows_with_many_values_fits_under_an_rlimit` | On half a core, the update outlasted the default `timeout_ms` of 5 s, and each attempt started again. The test is about memory. | The update has the `timeout_ms` of the test's client, 30 s. The memory limit and the data are the same. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere
 
 - SIGSTOP takes effect later than `kill` returns. `Node::pause` and the TypeScript tests now wait until every thread has stopped, as two tests already did.
-- The Python tests asked once for the leader, and now wait for the end of an election.
+- The Python tests and one test of checksums asked once for the leader, and now wait for the end of an election.

@@ -215,7 +215,10 @@ async fn an_update_of_rows_with_many_values_fits_under_an_rlimit() -> Result<()>
     let client = &fixture.clients[0];
     let attributes = Value::from_iter((0..365).map(|day| (format!("d{day}"), vec![day % 10; 64])));
     load_wide_rows(client, ROW_COUNT, attributes).await?;
-    let token = client.write(build_updates(ROW_COUNT)).await?.token;
+    // It takes seconds of CPU time, and each attempt after a timeout would start again.
+    let mut update = build_updates(ROW_COUNT);
+    update["timeout_ms"] = (REQUEST_TIMEOUT.as_millis() as u64).into();
+    let token = client.write(update).await?.token;
     wait_until_indexed(client).await?;
     let mut body = build_search(0, 1000);
     body["filter"] = json!({"is_closed": true, "d7": 7});

@@ -283,11 +283,11 @@ async fn a_removal_that_leaves_only_a_divergent_voter_is_refused() {
     restart_without_row(damaged).await;
     wait_until_replaceable(damaged).await;
     let log = leader.get_log();
-    let remove_node = async |node: &Node| log.remove_member(node.config.member.replica).await;
-    remove_node(other).await.unwrap();
-    let error = remove_node(leader).await.unwrap_err();
+    let remove_node = |node: &Node| log.remove_member(node.config.member.replica);
+    complete_removal(|| remove_node(other)).await;
+    let error = repeat_change(|| remove_node(leader)).await.unwrap_err();
     assert!(error.to_string().contains("divergent"), "{error}");
-    remove_node(damaged).await.unwrap();
+    complete_removal(|| remove_node(damaged)).await;
 }
 
 #[tokio::test]
@@ -295,12 +295,12 @@ async fn a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused() {
     let cluster = start_cluster().await;
     let [leader, other, damaged] = list_nodes(&cluster).await;
     let log = leader.get_log();
-    let remove_node = async |node: &Node| log.remove_member(node.config.member.replica).await;
-    remove_node(other).await.unwrap();
+    let remove_node = |node: &Node| log.remove_member(node.config.member.replica);
+    complete_removal(|| remove_node(other)).await;
     restart_without_row(damaged).await;
     wait_until("a voter", || damaged.get_log().get_status().is_voter).await;
     leader.upsert("other").await;
-    let error = remove_node(leader).await.unwrap_err();
+    let error = repeat_change(|| remove_node(leader)).await.unwrap_err();
     assert!(error.to_string().contains("divergent"), "{error}");
 }
 
@@ -554,9 +554,10 @@ async fn a_repaired_replica_repeats_no_result_from_its_divergent_rows() {
 async fn a_leader_with_a_load_mismatch_does_not_hand_over_to_another_such_replica() {
     let cluster = start_mismatched_pair().await;
     let get_leader = || cluster.nodes[0].get_log().get_leader();
-    let (leader, deadline) = (get_leader(), Instant::now() + Duration::from_secs(3));
+    let leader = cluster.order_by_leadership().await[0] as u32;
+    let deadline = Instant::now() + Duration::from_secs(3);
     while Instant::now() < deadline {
-        assert!(get_leader().is_none_or(|current| Some(current) == leader));
+        assert!(get_leader().is_none_or(|current| current == leader));
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }

@@ -254,7 +254,12 @@ async fn an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_wri
     let order = cluster.order_by_leadership().await;
     let [leader, holder, mut others @ ..] = [0, 1, 2, 3, 4].map(|rank| &cluster.nodes[order[rank]]);
     for node in others {
-        node.delay_log_delivery(TIMEOUT);
+        // They hear only the leader, so that a stall of it starts no term.
+        node.get_log().set_faults(LogFaults {
+            log_delivery_delay: TIMEOUT,
+            blocked_inbound: order[1..].iter().map(|&index| index as u32).collect(),
+            ..LogFaults::default()
+        });
     }
     assert!(leader.try_upsert("a").await.is_err());
     cluster.nodes.iter().for_each(Node::stop);
