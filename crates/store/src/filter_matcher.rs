@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use memchr::memmem::Finder;
 use tidegate_core::command::cost::estimate_copy_cost;
-use tidegate_filter::{Condition, Expression, Filter, Scalar};
+use tidegate_filter::{Condition, Expression, Filter, Scalar, Scope};
 
 use crate::StoredAttributes;
 
@@ -29,6 +29,8 @@ pub(crate) struct FilterMatcher {
     filter: Filter,
     /// Absent if the filter requires no string.
     literals: Option<Vec<Finder<'static>>>,
+    /// See [`Self::exclude_shared_rows`].
+    scope: Option<Scope>,
 }
 
 impl FilterMatcher {
@@ -38,7 +40,15 @@ impl FilterMatcher {
         Self {
             literals: literals.map(|literals| literals.into_iter().map(create_finder).collect()),
             filter,
+            scope: None,
         }
+    }
+
+    /// Also rejects the rows that a key with `scope` could not have written, which other scopes can
+    /// read too. The filter must include the scope's conditions, so that their long strings are read.
+    pub fn exclude_shared_rows(self, scope: Option<&Scope>) -> Self {
+        let scope = scope.cloned();
+        Self { scope, ..self }
     }
 
     pub fn get_filter(&self) -> &Filter {
@@ -68,7 +78,7 @@ impl FilterMatcher {
         }
         let (is_match, nanoseconds) = self.filter.match_with_cost(attributes);
         *budget = budget.saturating_sub(Duration::from_nanos(nanoseconds as u64));
-        is_match
+        is_match && (self.scope.iter()).all(|scope| scope.check_upsert("row", attributes).is_ok())
     }
 }
 

@@ -19,7 +19,7 @@ use tidegate_core::command::{Condition, ConditionalWrite, RowChanges, Upsert, Wr
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::validation::{quote, validate_id, validate_range, validate_row_vector};
 use tidegate_core::{ClusterVersion, CollectionSettings, Error, ErrorCode, Result, Timestamp};
-use tidegate_filter::Filter;
+use tidegate_filter::{Filter, Scope};
 
 pub(crate) use self::cost::measure_updated_rows;
 pub(crate) use self::preparation::Preparation;
@@ -38,7 +38,10 @@ pub(crate) struct WriteFilters {
     version: ClusterVersion,
     delete_filter: Option<FilterMatcher>,
     delete_if: Option<FilterMatcher>,
+    /// Passes the rows that the write may name in its conditions.
     scope: Option<FilterMatcher>,
+    /// Passes those that it may change.
+    write_scope: Option<FilterMatcher>,
 }
 
 impl WriteFilters {
@@ -61,9 +64,14 @@ impl WriteFilters {
         version: ClusterVersion,
     ) -> Result<Self> {
         let create_matcher = |json| Filter::parse_at_version(json, version).map(FilterMatcher::new);
+        let parsed_scope = scope.map(Scope::parse).transpose()?;
+        let create_write_matcher = |json| {
+            create_matcher(json).map(|matcher| matcher.exclude_shared_rows(parsed_scope.as_ref()))
+        };
         Ok(Self {
             version,
-            delete_filter: delete_filter.map(create_matcher).transpose()?,
+            delete_filter: delete_filter.map(create_write_matcher).transpose()?,
+            write_scope: scope.map(create_write_matcher).transpose()?,
             delete_if: delete_if.map(create_matcher).transpose()?,
             scope: scope.map(create_matcher).transpose()?,
         })
@@ -176,7 +184,7 @@ impl<'a> WritePlan<'a> {
                     .chain(conditional_deletes.iter().copied()),
             )?;
         }
-        if let Some(scope) = &filters.scope {
+        if let Some(scope) = &filters.write_scope {
             let ids = scope::iterate_changed_ids(write, conditional_deletes);
             scope::check_changed_rows(table, ids, scope, preparation)?;
         }

@@ -111,7 +111,7 @@ impl Preparation {
         while let Some(part) = parts.get(self.part_index) {
             let part = decode_part(part);
             let (upserts, deletes) = (&part.base.write.upserts, &part.conditional_deletes);
-            if let Some(scope) = &filters.scope {
+            if let Some(scope) = &filters.write_scope {
                 let tested_count = self.scope_results.len() - self.scope_offset;
                 for id in iterate_changed_ids(&part.base, deletes).skip(tested_count) {
                     if budget.is_zero() {

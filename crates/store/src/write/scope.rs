@@ -43,7 +43,7 @@ pub(super) fn check_row(row: Option<Row<'_>>, scope: Option<&FilterMatcher>) -> 
     match row.zip(scope) {
         Some((row, scope)) if !scope.matches(row.attributes, &mut Duration::default()) => {
             let message = format!(
-                "id {} names a row outside the scope of the API key",
+                "id {} names a row outside the scope of the API key, or changes one that other scopes share",
                 quote(row.id)
             );
             Err(Error::new(ErrorCode::PermissionDenied, message))

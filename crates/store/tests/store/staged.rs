@@ -580,3 +580,58 @@ fn a_step_lists_no_more_candidates_than_its_budget_covers() {
     let outcome = execute_command(&mut writer, &encode_commit(1, 1)).unwrap();
     assert_eq!(outcome.deleted_count, Some(CountingIndex::CANDIDATE_COUNT));
 }
+
+#[test]
+fn a_scoped_write_changes_no_row_that_other_scopes_share() {
+    const SCOPE: &str = r#"{"tenant":"a"}"#;
+    for is_staged in [false, true] {
+        let (store, mut writer) = Store::open_in_memory();
+        create_rows(&mut writer, 0, 2);
+        let key = ClusterVersion::METADATA_KEY;
+        let raise = encode(Operation::SetMetadata(MetadataUpdate {
+            key,
+            expected_timestamp: store.pin_latest().get_metadata(key).unwrap().timestamp,
+            value: Some(&ClusterVersion::V4.to_number().to_le_bytes()),
+        }));
+        apply(&mut writer, &raise).unwrap();
+        let mut rows = RowChanges::default();
+        rows.base.write.upserts.extend([
+            Upsert::new("own", &[1.0; 2], SCOPE),
+            Upsert::new("shared", &[1.0; 2], r#"{"tenant":["a","b"]}"#),
+        ]);
+        let commit_timestamp = apply(&mut writer, &encode_changes(rows)).unwrap();
+        let mut commit_changes = |mut changes: RowChanges<'_>| {
+            changes.scope = Some(SCOPE);
+            let mut command = encode_changes(changes.clone());
+            if is_staged {
+                apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
+                assert_eq!(run_step(&mut writer, 1, 1000), StagingProgress::Complete);
+                command = encode_commit(1, 1);
+            }
+            let result = execute_command(&mut writer, &command);
+            (result.map(|outcome| outcome.deleted_count)).map_err(|error| error.code)
+        };
+
+        let [mut upsert, mut delete, mut delete_if] = [(); 3].map(|()| RowChanges::default());
+        let row = Upsert::new("shared", &[1.0; 2], SCOPE);
+        upsert.base.write.upserts.push(row);
+        delete.base.write.deletes.push("shared");
+        delete_if.conditional_deletes.push("shared");
+        delete_if.delete_if = Some(SCOPE);
+        for changes in [upsert, delete, delete_if, create_changes(None, &["shared"])] {
+            assert_eq!(commit_changes(changes), Err(ErrorCode::PermissionDenied));
+        }
+        // A condition only reads its row.
+        let mut changes = create_changes(Some(SCOPE), &[]);
+        changes
+            .base
+            .conditions
+            .push(tidegate_core::command::Condition {
+                collection: None,
+                id: "shared",
+                commit_timestamp,
+            });
+        assert_eq!(commit_changes(changes), Ok(Some(1)));
+        assert!(store.pin_latest().measure_rows(COLLECTION, &["shared"]) > 0);
+    }
+}
