@@ -23,6 +23,8 @@ pub struct EngineOptions {
     /// A lagging index keeps serving older tokens until more expired rows than this, and more than
     /// a quarter of the live rows, wait for it. Then it skips ahead and is not ready meanwhile.
     pub min_retained_rows: usize,
+    /// It also skips ahead once those rows take more memory than this, and than a quarter of the live ones.
+    pub max_retained_bytes: usize,
     /// A search scans a collection exactly if its vectors are no larger than this, or than 128
     /// times this before it is calibrated.
     pub exact_scan_bytes: usize,
@@ -43,6 +45,7 @@ impl Default for EngineOptions {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             tail_bytes: 2 << 20,
             min_retained_rows: 500_000,
+            max_retained_bytes: usize::MAX,
             exact_scan_bytes: 256 << 10,
             extra_recall: 0.0,
             history_duration: Duration::ZERO,

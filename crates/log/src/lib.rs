@@ -32,6 +32,7 @@ mod clock;
 mod config;
 mod consensus;
 mod context;
+mod copy_pacer;
 mod failover;
 mod faults;
 mod fork_marker;

@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::apply_policy::ApplyPolicy;
 use crate::arrival::ChangedKeys;
 use crate::context::Context;
+use crate::copy_pacer::CopyPacer;
 use crate::host::read_boot_time;
 use crate::identity::EpochStart;
 use crate::intervals::{IntervalHistory, LogInterval};
@@ -175,6 +176,7 @@ struct Inner {
     writer: StoreWriter,
     state: AppliedState,
     policy: ApplyPolicy,
+    copy_pacer: CopyPacer,
     /// The remaining collections of a start with a load mismatch.
     suspect_collections: Vec<CollectionId>,
     /// The log state of the checkpoints while the rows are incomplete.
@@ -214,6 +216,7 @@ impl Applier {
                 writer,
                 state,
                 policy: ApplyPolicy::default(),
+                copy_pacer: CopyPacer::default(),
                 suspect_collections,
                 incomplete_log_state,
             }),
@@ -351,8 +354,8 @@ impl Applier {
     /// Applies `entries`, and returns the last one's results unsent: sending them from the log's
     /// thread saves a wake-up. The others are sent at once, which keeps the leader's pipeline full.
     ///
-    /// While long vectors wait for a checkpoint, it returns after each entry and leaves the others in
-    /// `entries`. An update copies its row, so the size of the entries does not bound their memory.
+    /// While long vectors wait for a checkpoint or a pause is due, it returns after each entry and leaves the
+    /// others in `entries`. An update copies its row, so the size of the entries does not bound their memory.
     fn apply_entries(
         &self,
         inner: &mut Inner,
@@ -372,7 +375,9 @@ impl Applier {
             }
             let results = self.apply_entry(inner, entry, responder.is_some());
             unsent = responder.zip(Some(results));
-            if self.context.store.check_checkpoint_backlog().is_err() {
+            if inner.copy_pacer.is_pause_due()
+                || self.context.store.check_checkpoint_backlog().is_err()
+            {
                 break;
             }
         }
@@ -436,6 +441,7 @@ impl Applier {
             writer,
             state,
             policy,
+            copy_pacer,
             ..
         } = inner;
         self.advance_state(state, entry.log_id);
@@ -459,6 +465,11 @@ impl Applier {
                 self.record_history(&changes, entry.log_id.index, is_own_entry);
                 let finished_at = read_boot_time();
                 policy.record_apply(started_at, finished_at);
+                let copied_bytes = writer.get_derived_bytes() as u64;
+                if copied_bytes > 0 && !is_own_entry {
+                    let free_bytes = self.context.health.get_free_memory_bytes();
+                    copy_pacer.record_copy(finished_at, copied_bytes, free_bytes);
+                }
                 let apply_us = (finished_at - started_at).as_micros();
                 tracing::trace!(target: TIMING_TARGET, apply_us);
                 return results;
@@ -643,10 +654,11 @@ impl RaftStateMachine<Types> for StateMachine {
             let has_backlog = applier.context.store.check_checkpoint_backlog().is_err();
             let (is_checkpoint_due, delay) =
                 applier.inner.try_lock().map_or((false, None), |mut inner| {
+                    let pause = inner.copy_pacer.take_pause(read_boot_time());
                     let writer = &mut inner.writer;
                     (
                         has_backlog && writer.is_checkpoint_due(),
-                        writer.take_throttle_delay(),
+                        writer.take_throttle_delay().max(pause),
                     )
                 });
             if is_checkpoint_due {

@@ -25,6 +25,7 @@ pub struct StoreWriter {
     pub(crate) state: State,
     checkpointer: Option<Checkpointer>,
     previous_insertion_count: usize,
+    previous_derived_bytes: usize,
 }
 
 impl StoreWriter {
@@ -34,6 +35,7 @@ impl StoreWriter {
             state,
             checkpointer,
             previous_insertion_count: 0,
+            previous_derived_bytes: 0,
         }
     }
 
@@ -123,6 +125,7 @@ impl StoreWriter {
     pub(crate) fn publish(&mut self, effects: BatchEffects, size_bytes: usize) {
         let tables = effects.changes.tables.iter();
         self.previous_insertion_count = tables.map(|table| table.inserted.len()).sum();
+        self.previous_derived_bytes = effects.derived_bytes;
         let registry = &self.store.registry;
         for listener in registry.publish(self.state.timestamp, effects.catalogs) {
             listener.on_changes(&effects.changes);
@@ -165,6 +168,11 @@ impl StoreWriter {
     /// checkpoint writes them. Without the pause they would fill the memory.
     pub fn take_throttle_delay(&mut self) -> Option<std::time::Duration> {
         self.checkpointer.as_mut()?.take_throttle_delay()
+    }
+
+    /// Returns the size of the row versions that the updates of the last batch derived from stored rows.
+    pub fn get_derived_bytes(&self) -> usize {
+        self.previous_derived_bytes
     }
 
     /// Returns whether enough was written since the last checkpoint, and none is running.

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_store::{Slot, Snapshot, has_external_vectors};
+use tidegate_store::{Slot, Snapshot};
 
 use super::Pipeline;
 use super::feed::CollectionMap;
@@ -22,6 +23,9 @@ const LOW_MEMORY_ROW_DIVISOR: usize = 16;
 const LOW_MEMORY_HISTORY_DURATION: Duration = Duration::from_secs(1);
 /// The number of slots from which the bytes of live and expired rows are estimated.
 const SAMPLE_SLOT_COUNT: usize = 1024;
+/// Long attributes are in memory twice, in full and elided.
+const MAX_ROW_BYTES: usize =
+    MAX_ID_BYTES + 2 * MAX_ATTRIBUTES_BYTES + MAX_DIMENSION * size_of::<f32>();
 
 /// Works in rounds: each raises the floor, and ends when the rows below it are removed.
 pub(super) struct Reclaimer {
@@ -127,6 +131,13 @@ impl Reclaimer {
         {
             return available;
         }
+        let max_bytes = self.context.options.max_retained_bytes;
+        if expired_row_count > max_bytes / MAX_ROW_BYTES {
+            let (live_bytes, expired_bytes) = estimate_row_bytes(snapshot, expired_row_count);
+            if expired_bytes > max_bytes.max(live_bytes / 4) {
+                return available;
+            }
+        }
         collections
             .values()
             .flat_map(|indexes| indexes.iter())
@@ -142,19 +153,23 @@ fn has_large_history(snapshot: &Snapshot, expired_row_count: usize) -> bool {
     if expired_row_count == 0 || expired_row_count > live_row_count / LOW_MEMORY_ROW_DIVISOR {
         return expired_row_count > 0;
     }
-    let stride = live_row_count.div_ceil(SAMPLE_SLOT_COUNT);
+    let (live_bytes, expired_bytes) = estimate_row_bytes(snapshot, expired_row_count);
+    expired_bytes > live_bytes / LOW_MEMORY_ROW_DIVISOR
+}
+
+/// Returns the memory of the live rows and that of the expired ones, of which there is at least one.
+/// No checkpoint moves the long vector of an expired row to a file.
+fn estimate_row_bytes(snapshot: &Snapshot, expired_row_count: usize) -> (usize, usize) {
+    let stride = (count_live_rows(snapshot) + expired_row_count).div_ceil(SAMPLE_SLOT_COUNT);
     let (mut live_bytes, mut expired_bytes) = (0, 0);
     for table in snapshot.list_tables() {
-        let settings = table.get_collection().settings;
-        let vector_bytes = match has_external_vectors(settings.dimension) {
-            true => 0,
-            false => settings.get_vector_bytes(),
-        };
         let slot_count = table.get_slot_count();
         for (slot, row) in table.read_rows((0..slot_count).step_by(stride).map(Slot)) {
             let weight = stride.min((slot_count - slot.0) as usize);
-            let bytes =
-                weight * (row.id.len() + row.attributes.get_heap_size_bytes() + vector_bytes);
+            let bytes = weight
+                * (row.id.len()
+                    + row.attributes.get_heap_size_bytes()
+                    + row.vector.get_heap_size_bytes());
             match table
                 .get_lifetime(slot)
                 .map(|lifetime| lifetime.expiry_timestamp)
@@ -164,7 +179,7 @@ fn has_large_history(snapshot: &Snapshot, expired_row_count: usize) -> bool {
             }
         }
     }
-    expired_bytes > live_bytes / LOW_MEMORY_ROW_DIVISOR
+    (live_bytes, expired_bytes)
 }
 
 fn count_live_rows(snapshot: &Snapshot) -> usize {

@@ -354,3 +354,28 @@ fn a_lagging_index_of_a_restored_collection_is_not_paired_with_the_replaced_rows
         .collect();
     assert_eq!(names, [COLLECTION; 2]);
 }
+
+#[test]
+fn a_lagging_index_skips_ahead_when_few_expired_rows_take_much_memory() {
+    let options = EngineOptions {
+        max_retained_bytes: 128 << 10,
+        ..get_test_options()
+    };
+    let mut fixture = Fixture::open_with_options(tempfile::tempdir().unwrap(), options);
+    fixture.create_collection(IndexKind::default(), Metric::L2);
+    let rows = generate_rows(0..100);
+    fixture.load(&rows);
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    // They expire fewer rows than `min_retained_rows`.
+    for _ in 0..40 {
+        fixture.load(&rows);
+    }
+    wait_until("the paused indexes discard the expired rows", || {
+        (fixture.engine.get_status().backlog_rows < 3_000).then_some(())
+    });
+
+    fixture.engine.set_paused(false);
+    let hits = search_numbers(&fixture.open_view(), &build_query(&rows[7].vector, 1));
+    assert_eq!(hits, [7]);
+}

@@ -46,11 +46,12 @@ pub(crate) const MEMORY_LOW_RATIO: f64 = MEMORY_ALARM_RATIO - 0.1;
 const UPDATE_MEMORY_FACTOR: u64 = 5;
 const RETRY_AFTER_MS: u32 = 1000;
 
-/// Returns the options of an index engine whose merges fit the memory that the alarm leaves.
+/// Returns the options of an index engine whose merges and expired rows fit the memory that the alarm leaves.
 pub(crate) fn build_engine_options() -> EngineOptions {
     let share_bytes = (measure_memory(None).limit_bytes / 32) as usize;
     EngineOptions {
         max_merge_bytes: (share_bytes > 0).then_some(share_bytes),
+        max_retained_bytes: *crate::response_memory::MEMORY_SHARE_BYTES,
         ..EngineOptions::default()
     }
 }

@@ -34,6 +34,11 @@ impl<'a> StoredVector<'a> {
         self.bytes.get_size_bytes()
     }
 
+    /// Returns the size of the components if they are in memory, and 0 if they are in a file.
+    pub fn get_heap_size_bytes(self) -> usize {
+        self.bytes.get_heap_bytes().map_or(0, <[u8]>::len)
+    }
+
     /// Returns the size of what [`read`](Self::read) returns.
     #[inline]
     pub fn get_float32_size_bytes(self) -> usize {
