@@ -14,8 +14,8 @@ use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, f
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
 use tidegate_core::{
-    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
-    VectorType, Watermark,
+    ClusterIdentity, ClusterVersion, CollectionId, Error, ErrorCode, Result, RowKey, SessionToken,
+    Timestamp, VectorType, Watermark,
 };
 use tidegate_filter::Scope;
 use tidegate_index::ReadTarget;
@@ -23,7 +23,7 @@ use tidegate_log::{ChecksumState, ReplicatedLog};
 use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag};
 use tidegate_store::difference::compute_fingerprint;
 use tidegate_store::disk::{DamagedRow, run_disk_read};
-use tidegate_store::{Row, Slot, Snapshot, TableView};
+use tidegate_store::{Collection, Row, Slot, Snapshot, TableView};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::LogNode;
@@ -97,6 +97,19 @@ pub struct Dump {
     collection_index: usize,
     phase: Phase,
     _permit: OwnedSemaphorePermit,
+}
+
+/// Refuses a `collection` whose definition the backup command of release 0.3 would save in part.
+fn check_version_3_definition(collection: &Collection) -> Result<()> {
+    if collection.aliases.is_empty()
+        && collection.text_attributes.is_empty()
+        && collection.settings.vector_type == VectorType::Float32
+    {
+        return Ok(());
+    }
+    let message = "a collection has an alias, text_attributes or float16 vectors, which this backup \
+                   would lose; use `tidegate backup` of release 0.4, or set max_cluster_version";
+    Err(Error::new(ErrorCode::FailedPrecondition, message))
 }
 
 impl LogNode {
@@ -179,6 +192,10 @@ impl LogNode {
                 vec![get_id(table)]
             }
         };
+        if name.is_none() && request.max_cluster_version < ClusterVersion::V4.to_number() {
+            let mut tables = collections.iter().filter_map(|&id| snapshot.get_table(id));
+            tables.try_for_each(|table| check_version_3_definition(table.get_collection()))?;
+        }
         if let [id] = collections[..] {
             snapshot.restrict_to_collection(id);
         }
@@ -373,6 +390,7 @@ impl Dump {
             cluster_id: self.identity.cluster_id,
             epoch: self.identity.epoch,
             has_listing: self.has_listing,
+            scope: self.scope.as_ref().map_or("", Scope::as_str).to_owned(),
             ..DumpHeader::default()
         }
     }

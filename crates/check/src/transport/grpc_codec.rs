@@ -44,6 +44,7 @@ pub(super) fn encode_dump(request: &Request<'_>, options: &ReadOptions) -> proto
     proto::DumpRequest {
         collection: request.collection.to_owned(),
         options: Some(encode_read_options(options, token)),
+        max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
         ..Default::default()
     }
 }

@@ -87,7 +87,10 @@ impl User<'_> {
     /// Returns the collections in the header of a dump, and the ids of its rows.
     async fn dump_rows(&self) -> (Vec<DumpedCollection>, Vec<String>) {
         let mut stream = wait_for(async || {
-            let mut request = tonic::Request::new(DumpRequest::default());
+            let mut request = tonic::Request::new(DumpRequest {
+                max_cluster_version: 4,
+                ..Default::default()
+            });
             let value = format!("Bearer {}", self.1).parse().unwrap();
             request.metadata_mut().insert("authorization", value);
             Some(
@@ -664,4 +667,48 @@ async fn only_an_admin_key_restores_attributes_beyond_the_depth_limit() {
     let connection = writer.connect();
     let result = retry_call(async || connection.call(commit.clone()).await).await;
     assert_eq!(result.map(drop), Ok(()));
+}
+
+#[tokio::test]
+async fn a_caller_of_version_3_gets_no_backup_that_lacks_a_definition() {
+    let node = TestNode::start().await;
+    let open_dump = async |collection: &str, max_cluster_version| {
+        let request = DumpRequest {
+            collection: collection.into(),
+            max_cluster_version,
+            options: Some(ReadOptions {
+                consistency: tidegate_proto::Consistency::Strong.into(),
+                timeout_ms: Some(120_000),
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        // An earlier dump may still hold its permit.
+        wait_for(
+            async || match node.connect_unary().dump(request.clone()).await {
+                Err(status) if status.code() == tonic::Code::ResourceExhausted => None,
+                result => Some(result.map(drop).map_err(|status| status.code())),
+            },
+        )
+        .await
+    };
+    for (path, definition) in [
+        ("/v1/aliases/current", json!({"collection": "notes"})),
+        (
+            SECRETS,
+            json!({"dimension": 2, "metric": "l2", "vector_type": "float16"}),
+        ),
+        (
+            SECRETS,
+            json!({"dimension": 2, "metric": "l2", "text_attributes": ["body"]}),
+        ),
+    ] {
+        assert_eq!(open_dump("", 0).await, Ok(()));
+        let user = User(&node, ADMIN_KEY);
+        user.put(path, definition).await.expect_success();
+        assert_eq!(open_dump("", 0).await, Err(tonic::Code::FailedPrecondition));
+        assert_eq!(open_dump("", 4).await, Ok(()));
+        assert_eq!(open_dump("notes", 0).await, Ok(()));
+        user.delete(path).await.expect_success();
+    }
 }

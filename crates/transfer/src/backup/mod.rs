@@ -70,6 +70,9 @@ struct ResumeState {
     base_id: String,
     /// The cluster id and the epoch of the base or of the first segment.
     history: Option<(u64, u32)>,
+    /// Their [`DumpHeader::scope`].
+    #[serde(default)]
+    scope: Option<String>,
     /// By collection id: the backup or its base has every live row through this timestamp.
     saved_timestamps: BTreeMap<u64, u64>,
     summary: FileSummary,
@@ -103,6 +106,7 @@ impl ResumeState {
             history: Some((header.cluster_id, header.epoch)),
             saved_timestamps: ids.map(|id| (id, header.watermark)).collect(),
             base_id: header.backup_id,
+            scope: Some(header.scope),
             ..Self::default()
         })
     }
@@ -120,6 +124,12 @@ impl ResumeState {
         ensure!(
             epoch == header.epoch,
             "the cluster has had a forced recovery since the earlier backup; start a full backup"
+        );
+        let scope = self.scope.get_or_insert_with(|| header.scope.clone());
+        ensure!(
+            *scope == header.scope,
+            "the earlier backup's API key has the scope {scope:?}, and this one {:?}; start a full backup",
+            header.scope
         );
         Ok(())
     }
@@ -178,6 +188,7 @@ impl BackupWriter {
             base_timestamps: self.state.saved_timestamps.clone().into_iter().collect(),
             include_listing: self.state.history.is_some(),
             refuse_disputed: true,
+            max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
             ..DumpRequest::default()
         }
     }

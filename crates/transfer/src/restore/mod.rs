@@ -77,6 +77,11 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         .transpose()?;
     let mut backups = open_backups(inputs, args.dry_run).context(UNCHANGED_MESSAGE)?;
     let last = backups.last().expect("there is a full backup");
+    ensure!(
+        !args.replace || last.header.scope.is_empty(),
+        "{UNCHANGED_MESSAGE}: the backup has only the rows of the scope {}, so --replace would delete all others",
+        last.header.scope
+    );
     if let Some(final_header) = &last.final_header {
         check_selection(final_header.collections.iter(), &args)?;
     }

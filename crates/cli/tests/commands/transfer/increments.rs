@@ -321,3 +321,31 @@ async fn a_killed_backup_to_s3_continues() {
     // A graceful shutdown takes 10 s.
     weed.stop(Signal::KILL);
 }
+
+#[test]
+fn a_backup_by_a_scoped_key_is_no_base_for_another_scope_and_replaces_nothing() {
+    const ADMIN_KEY: &str = "admin-key-for-the-tests";
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::spawn(directory.path(), &[("TIDEGATE_ADMIN_KEY", ADMIN_KEY)]);
+    let as_admin = |arguments: &str| format!("{arguments} --api-key {ADMIN_KEY}");
+    wait_until(|| {
+        let mut command = server.create_command(&as_admin("key list"));
+        command.output().unwrap().status.success()
+    });
+    let key = server.run(&as_admin(
+        r#"key create a --role read --scope {"tenant":"a"}"#,
+    ));
+    let as_tenant = |arguments: &str| format!("{arguments} --api-key {}", key.trim());
+
+    server.run(&as_tenant("backup scoped"));
+    server.run(&as_tenant("backup increment --base scoped"));
+    server.expect_failure(&as_admin("backup refused --base scoped"), "has the scope");
+    server.expect_failure(
+        &as_admin("restore scoped --replace"),
+        "would delete all others",
+    );
+    server.run(&as_admin("restore scoped increment"));
+
+    server.run(&as_admin("backup full"));
+    server.expect_failure(&as_tenant("backup refused --base full"), "has the scope");
+}
