@@ -52,6 +52,8 @@ async fn refuse_recovery_behind_learner() -> Cluster {
     })
     .await;
     drop(log);
+    // Otherwise no remaining voter may know of the learner.
+    wait_until("the learner's entry", || lagging.has_row("early")).await;
     lagging.stop();
     missing.upsert("a").await;
     wait_until("the write", || missing.has_row("a") && learner.has_row("a")).await;
