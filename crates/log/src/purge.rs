@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
 use tidegate_store::Store;
 use tidegate_store::file::{measure_disk, sync_directory};
 
@@ -59,7 +60,7 @@ async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> 
         .max()
         .unwrap_or(0);
     let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
-    let mut previous_committed = None;
+    let (mut previous_committed, mut previous_term) = (None, None);
     while segments.iter().any(|(path, _)| path.exists()) {
         let checkpoint = get_checkpoint_state(&context.store)?.last_applied;
         let committed = consensus.get_committed().max(checkpoint);
@@ -82,6 +83,15 @@ async fn purge_segments(context: &Context, min_age: Duration) -> io::Result<()> 
         {
             "a replica that is catching up still needs the log"
         } else {
+            // A leader postpones the purge of entries that it is sending. If it is deposed meanwhile,
+            // Raft ignores a repeated request, and resumes that purge only at its next snapshot.
+            let term = consensus.raft.metrics().borrow_watched().current_term;
+            if previous_term
+                .replace(term)
+                .is_some_and(|previous| previous != term)
+            {
+                context.store.request_checkpoint();
+            }
             let trigger = consensus.raft.trigger();
             let purged = trigger.purge_log(end_index.saturating_sub(1)).await;
             purged.map_err(io::Error::other)?;

@@ -62,7 +62,7 @@ fn a_damaged_row_never_outvotes_the_intact_one() {
 }
 
 fn assert_scenario_passes(scenario: &str, replica_count: u32) {
-    for seed in 1..=3 {
+    for seed in 1..=6 {
         let arguments = format!("--scenario={scenario} --replicas={replica_count} --seed={seed}");
         let (has_passed, output) = run_simulation(&arguments);
         assert!(has_passed, "simulate {arguments}:\n{output}");

@@ -9,6 +9,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 | Test | Cause |
 |---|---|
 | Any run of `faults_quick`, with a violation in a text search or a count | [The save of a replaced index](../../bugs/replaced-index-saves-wrong-rows.md) |
+| `a_lagging_member_takes_no_state_from_an_undetected_fork` | [A purge on a deposed leader](../../bugs/deposed-leader-never-purges-log.md) |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
 
@@ -18,12 +19,13 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 |---|---|---|
 | `a_repeat_of_a_write_or_of_a_staged_part_logs_no_rows` | The followers can commit an entry before the leader has written it. | It waits until the leader and the follower have the entry in their files. |
 | `a_rebooted_node_waits_for_a_seed_that_was_an_alias_of_a_voter` | It released the alias's port. A node of another test took it, and a seed of another cluster is not awaited. In one network with few ports, 18 of 150 runs failed; in separate networks, none of 300. The rejoin rule has no hole here. | The port stays bound. |
-| `a_minority_that_does_not_hear_the_leader_cannot_depose_it`, `a_leader_on_a_slow_link_hands_over`, `the_leader_stays_when_all_links_are_slow` | They required one term for 4 s, but a leader whose thread stalls for about 150 ms is rightly replaced. | They run on the simulated clock (`simulate --scenario`), with the same faults and periods, for three seeds. |
-| `a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower` | Its last check counted the leader's bytes. The leader rightly sends the entries itself while the relays are 100 ms late, and it can be replaced. | That check is now `a_returning_follower_pulls_from_its_zone`, on the simulated clock, with the same sizes and limit. |
+| `a_minority_that_does_not_hear_the_leader_cannot_depose_it`, `a_leader_on_a_slow_link_hands_over`, `the_leader_stays_when_all_links_are_slow` | They required one term for 4 s, but a leader whose thread stalls for about 150 ms is rightly replaced. | They run on the simulated clock (`simulate --scenario`), with the same faults and periods, for six seeds. Without the resignation of a slow leader, all six fail; without the [earlier fix](../log/slow-leader.md#a-handover-when-every-link-slowed-down) for slow links, three. |
+| `a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower` | Its last check counted the leader's bytes. The leader rightly sends the entries itself while the relays are 100 ms late, and it can be replaced. | That check is now `a_returning_follower_pulls_from_its_zone`, on the simulated clock, with the same sizes and limit. It fails for every seed if no follower pulls. |
 | `two_restored_founders_wait_for_peers_that_connect_late`, and its twin for a sole voter | The peers had 2 s to start before the discovery period ended. | The period outlasts the test, which also asserts that the default covers its wait. |
 | `a_removal_that_leaves_only_a_voter_with_a_load_mismatch_is_refused`, and its twin for a divergent voter | An election during a removal gives `OUTCOME_UNKNOWN`, whose message says to repeat the change. | They use the harness's `complete_removal` and `repeat_change`, and expect the same final results. |
 | `an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_write` | After a stall of the leader, the delayed nodes elected another, so the write that the test needs was never appended. | They hear only the leader in that step. |
 | `an_update_of_rows_with_many_values_fits_under_an_rlimit` | On half a core, the update outlasted the default `timeout_ms` of 5 s, and each attempt started again. The test is about memory. | The update has the `timeout_ms` of the test's client, 30 s. The memory limit and the data are the same. |
+| `a_forced_recovery_keeps_the_writes_of_a_learner_whose_directory_a_voter_gets`, and the test with the same setup | The lagging voter could stop before it had the learner's entry, so no remaining voter knew of a learner to ask. | The setup waits for that entry. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere

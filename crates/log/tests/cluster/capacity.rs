@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use tidegate_core::ErrorCode;
-use tidegate_log::NodeReport;
+use tidegate_log::{NodeReport, Resource};
 
 use crate::checksums::{list_nodes, truncate_logs};
 use crate::harness::*;
@@ -67,6 +67,27 @@ async fn a_leader_without_a_quorum_purges_its_committed_entries() {
         .await
         .expect("the purge waits for the uncommitted entry")
         .unwrap();
+}
+
+#[tokio::test]
+async fn a_purge_that_a_leader_has_postponed_ends_after_a_handover() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let [leader, _, delayed] = list_nodes(&cluster).await;
+    // The entries for this node stay in flight, and its alarm lets a purge pass its position.
+    delayed.delay_log_delivery(TIMEOUT);
+    delayed.get_log().set_local_report(NodeReport {
+        space_alarm: Some(Resource::Disk),
+        ..NodeReport::default()
+    });
+    leader.upsert("a").await;
+    let log = leader.get_log();
+    let hand_over = async {
+        tokio::time::sleep(OBSERVATION_PERIOD).await;
+        log.hand_over_leadership().await;
+        delayed.stop();
+    };
+    let (result, ()) = tokio::join!(log.purge_files(Duration::ZERO), hand_over);
+    result.unwrap();
 }
 
 #[tokio::test]
