@@ -10,3 +10,5 @@ The same mistake was in the Python and Rust clients and in `tidegate status`: gi
 nodes advertise. They now skip those, as the TypeScript client does.
 
 **Test.** A case of `errors_name_the_setting_and_never_a_secret`, and `client_of_https_urls_uses_no_advertised_http_url` in both languages, failed before the fix.
+
+**Later.** A tester of the fix (a model) showed that `bench --protocol http` still used the index nodes' `http` URLs. It now skips them too.

@@ -89,12 +89,14 @@ def test_connection_works_after_a_thread_failed_to_start(
 
 def test_threads_end_once_a_client_and_its_sessions_are_unreferenced(network: Network) -> None:
     [node] = start_nodes(network, 7, URLS[:1])
+    other_thread_ids = set(sys._current_frames())
     thread_ids: set[int] = set()
     node.on_request = lambda *_: thread_ids.add(threading.get_ident())
     session = Client(URLS[0]).create_session()
     gc.collect()
     session.count("notes", timeout_ms=TIMEOUT_MS)
-    [thread_id] = thread_ids
+    # The connection's thread may have reused the id of one that has just ended.
+    [thread_id] = thread_ids | (set(sys._current_frames()) - other_thread_ids)
     del session
     deadline = time.monotonic() + 20
     while thread_id in sys._current_frames():

@@ -2,7 +2,7 @@
 
 use tidegate_client::{Client, ClientOptions, Route};
 use tidegate_core::Result;
-use tidegate_proto::{SearchRequest, SearchResponse, WriteRequest, WriteResponse};
+use tidegate_proto::{SearchRequest, SearchResponse, StatusResponse, WriteRequest, WriteResponse};
 
 use crate::args::{BenchArgs, Protocol};
 use crate::http::HttpBalancer;
@@ -19,6 +19,14 @@ pub(crate) enum Transport {
     Http(HttpBalancer),
 }
 
+/// Returns the URLs of the ready index nodes to which `client` may send its key.
+fn list_index_node_urls<'a>(client: &Client, status: &'a StatusResponse) -> Vec<&'a str> {
+    let nodes = status.index_nodes.iter().filter(|node| node.is_ready);
+    let urls = nodes.map(|node| node.url.as_str());
+    urls.filter(|url| client.get_connection_options().check_scheme(url).is_ok())
+        .collect()
+}
+
 impl Transport {
     /// Connects on the current runtime. Returns the client too, whose statistics are reported.
     pub async fn connect(
@@ -31,11 +39,10 @@ impl Transport {
             Protocol::Http => {
                 let (members, status) =
                     (client.list_members(), client.get_status(&Route::Any).await?);
-                let index_nodes = status
-                    .index_nodes
-                    .iter()
-                    .filter(|node| node.is_ready && options.discover_members);
-                let mut urls: Vec<_> = index_nodes.map(|node| node.url.as_str()).collect();
+                let mut urls = match options.discover_members {
+                    true => list_index_node_urls(&client, &status),
+                    false => Vec::new(),
+                };
                 if urls.is_empty() {
                     urls.extend(members.iter().map(|(_, node)| node.get_url()));
                 }
@@ -76,6 +83,32 @@ impl Transport {
         match self {
             Self::Grpc(client) => client.read(request, &route).await,
             Self::Http(balancer) => Box::pin(balancer.search(&request, avoided_index)).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::IndexNodeStatus;
+
+    use super::*;
+
+    /// The test never yields, so the client does not connect.
+    #[tokio::test]
+    async fn a_client_of_https_urls_uses_no_http_url_of_an_index_node() {
+        let urls = ["https://127.0.0.1:1", "http://127.0.0.1:2"];
+        let create_node = |url: &str| IndexNodeStatus {
+            url: url.to_owned(),
+            is_ready: true,
+            ..Default::default()
+        };
+        let status = StatusResponse {
+            index_nodes: urls.map(create_node).into(),
+            ..Default::default()
+        };
+        for (url, expected) in [(urls[0], &urls[..1]), (urls[1], &urls[..])] {
+            let client = Client::new([url], ClientOptions::default()).unwrap();
+            assert_eq!(list_index_node_urls(&client, &status), expected);
         }
     }
 }

@@ -66,30 +66,9 @@ impl Cluster {
     /// Makes SIGINT and SIGTERM fail [`run_until_interrupt`](Self::run_until_interrupt), so that
     /// the command cleans up. A repeated signal ends the process.
     pub fn catch_interrupts(&self) -> Result<()> {
-        self.notify_of_interrupts(&self.interrupt)
-    }
-
-    /// Makes SIGINT and SIGTERM end the process once `writes` have ended, even while it waits for
-    /// input. A repeated signal ends it at once.
-    pub fn exit_after_interrupt(&self, writes: PendingWrites) -> Result<()> {
-        let interrupt = Arc::new(Notify::new());
-        self.notify_of_interrupts(&interrupt)?;
-        self.runtime.spawn(async move {
-            interrupt.notified().await;
-            print_message(format_args!(
-                "waiting for the pending batches; repeat the signal to abandon them"
-            ));
-            let warning = writes.close().await;
-            print_message(format_args!("interrupted by a signal{warning}"));
-            std::process::exit(INTERRUPT_EXIT_CODE);
-        });
-        Ok(())
-    }
-
-    fn notify_of_interrupts(&self, interrupt: &Arc<Notify>) -> Result<()> {
         let _context = self.runtime.enter();
         for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-            let (mut signals, interrupt) = (signal(kind)?, Arc::clone(interrupt));
+            let (mut signals, interrupt) = (signal(kind)?, Arc::clone(&self.interrupt));
             self.runtime.spawn(async move {
                 signals.recv().await;
                 interrupt.notify_one();
@@ -97,6 +76,34 @@ impl Cluster {
                 std::process::exit(INTERRUPT_EXIT_CODE);
             });
         }
+        Ok(())
+    }
+
+    /// Delays the default action of SIGINT and SIGTERM until `writes` have ended. A further SIGINT
+    /// ends the wait. A further SIGTERM does not, because `timeout` sends that signal twice.
+    pub fn exit_after_interrupt(&self, writes: PendingWrites) -> Result<()> {
+        let _context = self.runtime.enter();
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        self.runtime.spawn(async move {
+            let kind = tokio::select! {
+                _ = interrupts.recv() => SignalKind::interrupt(),
+                _ = terminations.recv() => SignalKind::terminate(),
+            };
+            let announce = async {
+                print_message(format_args!(
+                    "waiting for the pending batches; Ctrl-C abandons them"
+                ));
+            };
+            tokio::select! {
+                (warning, ()) = async { tokio::join!(biased; writes.close(), announce) } => {
+                    print_message(format_args!("interrupted by a signal{warning}"));
+                }
+                _ = interrupts.recv() => {}
+            }
+            // A shell continues its script unless the command dies of the signal.
+            signal_hook::low_level::emulate_default_handler(kind.as_raw_value())
+        });
         Ok(())
     }
 

@@ -250,34 +250,29 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         }
     }
     let Importer {
-        mut cluster,
+        cluster,
         row_count,
         skipped_count,
         ..
     } = importer;
     let verb = if args.dry_run { "checked" } else { "imported" };
-    let invalid_row = result
-        .and_then(|invalid_row| {
-            cluster
-                .as_mut()
-                .map_or(Ok(()), |(_, uploader)| uploader.flush())
-                .map(|()| invalid_row)
-        })
-        .map_err(|error| {
-            let cause = error.downcast_ref::<tidegate_core::Error>();
-            let is_retryable = cause.is_some_and(|cause| cause.code.is_retryable());
-            let hint = if is_retryable {
-                "; repeating the import is safe"
-            } else {
-                ""
-            };
-            let warning = cluster.as_ref().map_or("", |(cluster, uploader)| {
-                cluster.runtime.block_on(uploader.pending_writes.close())
-            });
-            error.context(format!(
-                "stopped after reading {row_count} rows{hint}{warning}"
-            ))
-        })?;
+    let mut warning = "";
+    if let Some((cluster, mut uploader)) = cluster {
+        result = result.and_then(|invalid_row| uploader.flush().map(|()| invalid_row));
+        warning = cluster.runtime.block_on(uploader.pending_writes.close());
+    }
+    let invalid_row = result.map_err(|error| {
+        let cause = error.downcast_ref::<tidegate_core::Error>();
+        let is_retryable = cause.is_some_and(|cause| cause.code.is_retryable());
+        let hint = if is_retryable {
+            "; repeating the import is safe"
+        } else {
+            ""
+        };
+        error.context(format!(
+            "stopped after reading {row_count} rows{hint}{warning}"
+        ))
+    })?;
     if let Some(description) = invalid_row {
         bail!(
             "{description}\n{verb} the {row_count} rows before it; correct the row and repeat the command, or pass --skip-invalid"

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tidegate_core::ErrorCode;
 use tokio::runtime::Runtime;
 use tokio::sync::RwLock;
@@ -13,35 +13,36 @@ use tokio::task::JoinHandle;
 #[derive(Clone, Default)]
 pub(crate) struct PendingWrites {
     /// Each running write holds a read lock.
-    is_closed: Arc<RwLock<bool>>,
+    lock: Arc<RwLock<()>>,
     has_unknown_outcome: Arc<AtomicBool>,
 }
 
 impl PendingWrites {
-    /// Starts `write` on `runtime`, unless [`Self::close`] was called.
+    /// Starts `write` on `runtime`.
     pub fn spawn_write<T: Send + 'static>(
         &self,
         runtime: &Runtime,
         write: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<JoinHandle<Result<T>>> {
-        let is_closed = runtime.block_on(Arc::clone(&self.is_closed).read_owned());
-        ensure!(!*is_closed, "interrupted by a signal");
+    ) -> JoinHandle<Result<T>> {
+        let guard = runtime.block_on(Arc::clone(&self.lock).read_owned());
         let has_unknown_outcome = Arc::clone(&self.has_unknown_outcome);
-        Ok(runtime.spawn(async move {
+        runtime.spawn(async move {
             let result = write.await;
             let error = result.as_ref().err();
             let error = error.and_then(|error| error.downcast_ref::<tidegate_core::Error>());
             if error.is_some_and(|error| error.code == ErrorCode::OutcomeUnknown) {
                 has_unknown_outcome.store(true, Ordering::Relaxed);
             }
-            drop(is_closed);
+            drop(guard);
             result
-        }))
+        })
     }
 
     /// Waits for the running writes. Returns a warning for a message if one may still commit.
+    ///
+    /// The first caller ends the process. Later calls of either method never return.
     pub async fn close(&self) -> &'static str {
-        *self.is_closed.write().await = true;
+        std::mem::forget(self.lock.write().await);
         match self.has_unknown_outcome.load(Ordering::Relaxed) {
             true => "; an unanswered batch may commit within the next 125 s",
             false => "",

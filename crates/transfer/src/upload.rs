@@ -146,7 +146,7 @@ impl<'a> Uploader<'a> {
                     None => drop(write_with_retries(client, request).await?),
                 }
                 Ok(start.elapsed())
-            })?;
+            });
         self.pending_batches.push_back(PendingBatch {
             number: self.batch_number,
             keys,

@@ -70,6 +70,7 @@ class Cluster:
         self._index_nodes = IndexNodes()
         self._write_target: Member | None = None
         self._lock = threading.Lock()
+        self._has_member_list = False
         self._has_discovered_members = False
         self._discovered_ids: set[str] = set()
         """The ids that `members` had after the last current list."""
@@ -115,7 +116,7 @@ class Cluster:
         """Return the members' ids. While connected, it waits for the first list of members."""
         deadline = time.monotonic() + _DISCOVERY_TIMEOUT_SECONDS
         while (
-            not self._has_discovered_members
+            not self._has_member_list
             and any(member.connection.state for member in self.members)
             and (now := time.monotonic()) < deadline
         ):
@@ -298,7 +299,7 @@ class Cluster:
             else:
                 members += others.values()
                 others = {}
-            self.members = members
+            self.members, self._has_member_list = members, True
             self._has_discovered_members |= is_current
             removed = list(others.values())
             if self._is_discovering:

@@ -1,8 +1,11 @@
 //! Commands during which another command runs, the file changes or the link is slow.
 
+use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
+
+use rustix::process::Signal;
 
 use super::proxy::{UploadHook, contains_bytes, start_proxied_server};
 use super::*;
@@ -197,14 +200,22 @@ fn interrupted_import_ends_only_after_its_pending_batches() {
     let (hook_arrival, hook_release) = (Arc::clone(&arrival), Arc::clone(&release));
     run_before_request(&hook, b"0000000007".to_vec(), move || {
         hook_arrival.set(()).unwrap();
-        std::thread::sleep(Duration::from_secs(1));
-        hook_release.set(()).unwrap();
+        hook_release.wait();
     });
-    let mut import =
-        Process::spawn(&mut server.create_command("import rows.jsonl --collection notes"));
+    let log_path = directory.path().join("log");
+    let mut command = server.create_command("import rows.jsonl --collection notes");
+    let mut import = Process::spawn(command.stderr(fs::File::create(&log_path).unwrap()));
     wait_until(|| arrival.get().is_some());
-    import.stop(rustix::process::Signal::TERM);
-    assert!(release.get().is_some(), "a batch outlasted the command");
+    import.send_signal(Signal::TERM);
+    wait_until(|| {
+        assert!(import.is_running(), "a batch outlasted the command");
+        fs::read_to_string(&log_path).unwrap().contains("waiting")
+    });
+    // `timeout` sends the signal twice.
+    import.send_signal(Signal::TERM);
+    release.set(()).unwrap();
+    let signal = import.stop(Signal::TERM).signal();
+    assert_eq!(signal, Some(Signal::TERM.as_raw()));
     assert_eq!(server.export_lines("notes").len(), 1);
 }
 
