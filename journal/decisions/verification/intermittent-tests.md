@@ -32,3 +32,13 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 
 - SIGSTOP takes effect later than `kill` returns. `Node::pause` and the TypeScript tests now wait until every thread has stopped, as two tests already did.
 - The Python tests and one test of checksums asked once for the leader, and now wait for the end of an election.
+
+## Not fixed
+
+These runs of `faults_quick` broke no promise, but made no progress for 90 s. The tests were not changed.
+
+| Test | Failure | What is known |
+|---|---|---|
+| `keeps_promises_through_interrupted_transfers` | Twice, its purge had no answer. | Other programs were writing to the disk, and a purge [needs many flushes in sequence](changed-tests.md#a-purge-on-a-saturated-disk). One passing purge took 32 s, probably because it waited for the 30 s lease of a killed receiver. |
+| `keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults` | Once, a node stayed in a state transfer whose rows it had applied. | It ran beside compilers, and left no logs. The only slow installation that was caught later was waiting for the disk in its checkpoint. A deadlock is not excluded. |
+| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits` | Once, its nine nodes never all answered within 2 s. | The run had less than one core, the workload's rate is fixed, and most reads timed out. The logs show late heartbeats and no hang. |
