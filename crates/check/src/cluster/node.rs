@@ -149,7 +149,7 @@ impl Node {
     }
 
     /// Returns the id of the process, or `None` if it has exited.
-    fn get_live_pid(&mut self) -> Option<Pid> {
+    pub fn get_live_pid(&mut self) -> Option<Pid> {
         match &mut self.process {
             Process::Original(pid) => kill(*pid, None).is_ok().then_some(*pid),
             Process::Restarted(child) => {

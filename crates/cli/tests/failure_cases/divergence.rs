@@ -303,7 +303,21 @@ async fn a_single_node_with_a_load_mismatch_serves_no_read_until_its_rows_are_ac
     // The second start loads a checkpoint with the checksum of the altered rows.
     for _ in 0..2 {
         fixture.cluster.nodes[0].restart()?;
-        fixture.wait_for_checksum(0, |_| true).await?;
+        // A node that is still loading has no checksum status, and refuses reads in any case.
+        fixture
+            .wait_for_checksum(0, |checksum| checksum["state"] == "divergent")
+            .await?;
+        // A shutdown writes a checkpoint only if an entry has been applied since the last one.
+        let fetch_applied_timestamp = async || -> Result<u64> {
+            let status = fixture.clients[0].0.get_status().await?;
+            Ok(get_timestamp(&status, "applied_timestamp"))
+        };
+        let initial_timestamp = fetch_applied_timestamp().await?;
+        wait_until("a new applied entry", async || {
+            ensure!(fetch_applied_timestamp().await? > initial_timestamp);
+            Ok(())
+        })
+        .await?;
         assert_reads_are_refused(&fixture, 0).await?;
         fixture.cluster.nodes[0].terminate().await?;
     }

@@ -1,11 +1,12 @@
 //! Nodes that are low on memory or disk space.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::rows::Key;
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
+use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 
 use crate::fixture::*;
 
@@ -189,6 +190,24 @@ async fn wait_until_indexed(client: &Client) -> Result<()> {
     .await
 }
 
+/// Returns the CPU time of the live threads that apply the log in the process `pid`.
+#[cfg(target_os = "linux")]
+fn read_apply_cpu_time_ms(pid: i32) -> Result<u32> {
+    const CLOCK_TICK_MS: u32 = 10;
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    let mut tick_count = 0;
+    // A thread can exit after it was listed.
+    for stat in threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("stat"))) {
+        if let Some((_, fields)) = stat.split_once("(log-apply) ") {
+            // These fields are `utime` and `stime`.
+            for field in fields.split(' ').skip(11).take(2) {
+                tick_count += field.parse::<u32>()?;
+            }
+        }
+    }
+    Ok(tick_count * CLOCK_TICK_MS)
+}
+
 fn build_updates(row_count: Key) -> Value {
     let build_update = |key| json!({"id": format_ids([key])[0], "attributes": {"is_closed": true}});
     json!({"updates": Value::from_iter((0..row_count).map(build_update))})
@@ -211,14 +230,18 @@ async fn a_small_update_of_more_stored_bytes_than_fit_is_refused() -> Result<()>
 #[tokio::test]
 async fn an_update_of_rows_with_many_values_fits_under_an_rlimit() -> Result<()> {
     const ROW_COUNT: Key = 900;
-    let fixture = start_under_rlimit().await?;
+    let mut fixture = start_under_rlimit().await?;
     let client = &fixture.clients[0];
     let attributes = Value::from_iter((0..365).map(|day| (format!("d{day}"), vec![day % 10; 64])));
     load_wide_rows(client, ROW_COUNT, attributes).await?;
-    // It takes seconds of CPU time, and each attempt after a timeout would start again.
+    // Its preparation waits for about 100 flushes in sequence, so the test limits CPU time instead.
     let mut update = build_updates(ROW_COUNT);
     update["timeout_ms"] = (REQUEST_TIMEOUT.as_millis() as u64).into();
     let token = client.write(update).await?.token;
+    let pid = fixture.cluster.nodes[0].get_live_pid();
+    let cpu_time_ms = read_apply_cpu_time_ms(pid.context("the node has exited")?.as_raw())?;
+    println!("applying the writes took {cpu_time_ms} ms of CPU time");
+    assert!((1..DEFAULT_WRITE_TIMEOUT_MS).contains(&cpu_time_ms));
     wait_until_indexed(client).await?;
     let mut body = build_search(0, 1000);
     body["filter"] = json!({"is_closed": true, "d7": 7});

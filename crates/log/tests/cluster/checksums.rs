@@ -582,6 +582,13 @@ async fn a_state_transfer_restores_an_old_row_that_the_receiver_has_lost() {
         shut_down(damaged).await;
         damage_rows(damaged);
         truncate_logs([leader, follower]).await;
+        // `damaged` can replay entries that followed its final checkpoint. A restart discards the
+        // peers' samples of those, which could otherwise prove a final divergence before the transfer.
+        for node in [leader, follower] {
+            shut_down(node).await;
+            node.start();
+        }
+        cluster.wait_until_converged().await;
         damaged.start();
         wait_until("the state transfer", || damaged.has_row("other")).await;
         assert!(damaged.has_row(ROW_ID));
