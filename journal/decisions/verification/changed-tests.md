@@ -65,3 +65,42 @@ Each removed script, except that of the status page, passed on a release build. 
 `keeps_promises_through_interrupted_transfers` failed once, beside a run with 50M rows: its purge had no answer after 90 s. An `fsync` then took 140 to 270 ms.
 The same fault on that disk failed 4 of 8 times in the same way, and other purges took 35 to 49 s. With its files in memory and the same CPU load, all 4 runs passed, and a purge took 2 to 5 s.
 So a purge probably needs over a hundred flushes in sequence; they were not counted. The test was not changed.
+
+## Changes since the release candidate of 0.4.0
+
+Checked by a model that wrote none of them, by reading each difference. Tests that only gained cases, assertions, fields or arguments are not listed.
+[Its own three changes](tests-under-overload.md) and its restorations below have had no second reader.
+
+### Weaker, and restored
+
+| Test | Change | Restoration |
+|---|---|---|
+| `an_update_of_rows_with_many_values_fits_under_an_rlimit` | The update has 30 s instead of 5. | The 5 s now limit its CPU time. Slower waits between its steps would still pass. |
+| `a_rebuild_that_a_state_transfer_skips_is_carried_out_once` | Cluster version 4 instead of 3 | A second test checks the rebuild at version 3. "Once" no longer holds there, because no image is saved. |
+| `interrupted_import_ends_only_after_its_pending_batches` | It released the batch once the command had printed "waiting", so an exit just after that could pass. | It holds the batch for 1 s again, after both signals. |
+
+### Narrower, and left
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulation's fault injector | A founder with an empty log counts as a lost disk. | **Narrower:** it no longer loses another disk just after the founding. Such a cluster now waits for an operator by design, which `lost_logs.rs` tests for emptied majorities. |
+| The same | It repeats the addition of a member that is still a learner after the faults. | **Weaker:** it does not check that the undone promotion was uncommitted. The checks of writes and rows are the same. |
+| `a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower` | Its count of the leader's bytes moved to the simulation. | The same sizes and limit. **Narrower:** there the follower was never a slow relay, and the cluster has no secret. The test still requires the catch-up. |
+| `refuse_recovery_behind_learner` | The lagging voter first receives the learner's entry. | Right for the guard that it tests. If no remaining voter knows of a learner, a forced recovery does not ask it, and no test shows that. |
+
+### As strict
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_minority_that_does_not_hear_the_leader_cannot_depose_it`, `a_leader_on_a_slow_link_hands_over`, `the_leader_stays_when_all_links_are_slow` | Moved to the simulation | The same faults, delay and 4 s, for six seeds, with commits in each second. They no longer use real sockets and threads. |
+| `two_restored_founders_wait_for_peers_that_connect_late` and its twin | A discovery period of 40 s instead of the default | An assertion ties the default to the test's wait, and the next test still runs with it. |
+| The two tests of `a_removal_that_leaves_only_…` | They repeat a removal after a retryable error. | A wrong removal would end in success or `NOT_FOUND`, and both fail the test. |
+| `an_operator_chooses_between_branches_that_have_no_leader`, `old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_epoch` | An added `proceed_without` | They assert the new wait of an emptied majority, and then the same rows. |
+| `cluster_up_grows_with_the_future_members_as_seeds`, `cluster_restarts_without_a_member_that_does_not_vote` | The seed runs during the founding. | The founding now waits for it, which a new test checks. The assertions are the same. |
+| `an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_write`, `a_rebooted_node_waits_for_a_seed_that_was_an_alias_of_a_voter`, `add_stopped_learner`, Python's `get_leader_pid` | A race was removed from the setup. | The assertions are the same. |
+| `a_repeat_of_a_write_or_of_a_staged_part_logs_no_rows` | It waits for the first copy in two logs. | That is a precondition. The checks of the repeats are the same. |
+| `a_leader_with_a_load_mismatch_does_not_hand_over_to_another_such_replica` | It waits for a leader first. | The same 3 s and the same check. |
+| `Node::pause`, its callers, and `runWhilePaused` | They wait until every thread has stopped. | Stricter: the copy of a paused node's directory is no longer retried. |
+| Three Python tests of the connection's thread | They patch and observe `_thread` instead of `threading`. | They follow the client, with the same assertions and timeout. |
+| `dump_rows` in `keys.rs`, and the checker's dump | They send `max_cluster_version`. | A new test covers a caller that sends none. |
+| The checker's messages, and `check_schedule` | More evidence of a failure | No condition changed. |

@@ -222,22 +222,36 @@ fn transfer_state(source: &mut Fixture, follower: &mut Fixture) {
 
 #[test]
 fn a_rebuild_that_a_state_transfer_skips_is_carried_out_once() {
-    check_skipped_rebuild(transfer_state);
-    check_skipped_rebuild(transfer_difference);
+    for transfer in [transfer_state, transfer_difference] {
+        check_skipped_rebuild(transfer, ClusterVersion::V4, &[true, false]);
+    }
 }
 
-fn check_skipped_rebuild(transfer_state: fn(&mut Fixture, &mut Fixture)) {
+/// No image is saved at this version, so a later start cannot load the result.
+#[test]
+fn a_rebuild_that_a_state_transfer_skips_is_carried_out_at_cluster_version_3() {
+    for transfer in [transfer_state, transfer_difference] {
+        check_skipped_rebuild(transfer, ClusterVersion::V3, &[true]);
+    }
+}
+
+/// `expected_rebuilds` has one element for the transfer, and one for each restart after it.
+fn check_skipped_rebuild(
+    transfer_state: fn(&mut Fixture, &mut Fixture),
+    version: ClusterVersion,
+    expected_rebuilds: &[bool],
+) {
     let (kind, rows) = (IndexKind::default(), generate_rows(0..3_000));
     let [mut follower, mut source] =
         [(); 2].map(|()| Fixture::open(create_loaded_fixture(kind, &rows).close()));
     source.apply(Operation::SetMetadata(MetadataUpdate {
         key: ClusterVersion::METADATA_KEY,
         expected_timestamp: Timestamp::ZERO,
-        value: Some(&ClusterVersion::V4.to_number().to_le_bytes()),
+        value: Some(&version.to_number().to_le_bytes()),
     }));
     source.apply(Operation::SetIndexKind(Some(kind)));
     transfer_state(&mut Fixture::open(source.close()), &mut follower);
-    for is_rebuild_expected in [true, false] {
+    for &is_rebuild_expected in expected_rebuilds {
         follower.open_view();
         follower.wait_until_indexed();
         let status = follower.engine.get_status();

@@ -213,6 +213,8 @@ fn interrupted_import_ends_only_after_its_pending_batches() {
     });
     // `timeout` sends the signal twice.
     import.send_signal(Signal::TERM);
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(import.is_running(), "a batch outlasted the command");
     release.set(()).unwrap();
     let signal = import.stop(Signal::TERM).signal();
     assert_eq!(signal, Some(Signal::TERM.as_raw()));
