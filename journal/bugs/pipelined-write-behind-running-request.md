@@ -8,3 +8,5 @@ Their rows were deleted on another node. After the pause the first upsert applie
 **Cause.** While a request runs, an empty read resets the backlog in `crates/server/src/transport/backlog.rs`. The next request then does not count as pipelined, and is dated after the stall.
 
 **Fix considered.** Date every request by the start of the backlog. It was not tried, and needs [the backlog to end](pipelined-writes-refused-after-pause.md) first.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/pipelined_write_behind_running_request.py`.

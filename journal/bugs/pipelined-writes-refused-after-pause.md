@@ -9,3 +9,5 @@ From 3 to 15 s after a pause of 0.4 s, all got `UNAVAILABLE`.
 By reading, `Multiplex` has the same rule, but two probes showed no refusal.
 
 **Fix considered.** End the backlog by position: after a short read, or after the bytes that waited at the stall. It was not tried. With TLS it must count bytes below rustls.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/pipelined_writes_refused_after_pause.py`.

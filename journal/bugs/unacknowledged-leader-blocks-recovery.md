@@ -8,3 +8,5 @@ Writes waited for their timeout, and `proceed-without` failed with `the cluster 
 **Cause.** `find_leader` in `crates/log/src/view.rs` counts a leader without any acknowledgement as recently acknowledged, for any length of time.
 
 **Fix considered.** Count it so only for the contact timeout after its election. It was not tried.
+
+**Expected failure.** `tests/known_bugs/timing_dependent/unacknowledged_leader_blocks_recovery.py`.
