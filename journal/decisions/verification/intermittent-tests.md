@@ -26,6 +26,7 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `an_uncommitted_term_does_not_supersede_the_last_copy_of_a_committed_write` | After a stall of the leader, the delayed nodes elected another, so the write that the test needs was never appended. | They hear only the leader in that step. |
 | `an_update_of_rows_with_many_values_fits_under_an_rlimit` | On half a core, the update outlasted the default `timeout_ms` of 5 s, and each attempt started again. The test is about memory. | The update has the `timeout_ms` of the test's client, 30 s. The memory limit and the data are the same. |
 | `a_forced_recovery_keeps_the_writes_of_a_learner_whose_directory_a_voter_gets`, and the test with the same setup | The lagging voter could stop before it had the learner's entry, so no remaining voter knew of a learner to ask. | The setup waits for that entry. |
+| `a_merged_token_reports_a_lost_write` | The write that should survive was lost too, 30 ms after the recovered log's end. Its only remaining node had served it and was killed, by inference before it had written the entry. | That node stops with SIGTERM, which saves what it has applied. So it does in the two other setups of this kind, in `guards.rs` and `shards.rs`. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere

@@ -28,7 +28,8 @@ async fn lose_write(fixture: &mut Fixture) -> Result<LostWrite> {
     let lagging = 3 - leader - follower;
     let kept = fixture.clients[leader].load_rows(0..20).await?;
     fixture.clients[lagging].get_rows(0..1, &kept.token).await?;
-    fixture.cluster.nodes[lagging].kill().await?;
+    // A node can serve a committed write before it has written it, and SIGKILL would then lose that too.
+    fixture.cluster.nodes[lagging].terminate().await?;
     let commit = fixture.clients[leader].load_rows(20..21).await?;
     fixture.clients[leader]
         .get_rows(20..21, &commit.token)

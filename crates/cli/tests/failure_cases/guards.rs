@@ -82,7 +82,8 @@ async fn cluster_waits_for_a_missing_member_until_the_operator_proceeds() -> Res
     let lagging = 3 - leader - follower;
     let kept = fixture.clients[leader].load_rows(0..20).await?;
     fixture.clients[lagging].get_rows(0..1, &kept.token).await?;
-    fixture.cluster.nodes[lagging].kill().await?;
+    // SIGKILL could lose `kept` too, which the node can serve before it has written it.
+    fixture.cluster.nodes[lagging].terminate().await?;
     let lost = fixture.clients[leader].load_rows(20..21).await?;
 
     // Only the leader, which stays down, still has the last write.
