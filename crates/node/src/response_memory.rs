@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tidegate_core::limits::MAX_RESPONSE_BYTES;
@@ -33,6 +33,12 @@ static MAX_UNSENT_BYTES: LazyLock<usize> =
 
 /// Memory belongs to the process, so all of its nodes share this count.
 static UNSENT_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// The part of [`UNSENT_BYTES`] of all [`CoordinatorCharge`]s.
+static COORDINATOR_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether a [`CoordinatorCharge`] has priority over the others.
+static IS_PRIORITY_TAKEN: AtomicBool = AtomicBool::new(false);
 
 /// The part of [`UNSENT_BYTES`] of each account.
 static ACCOUNT_BYTES: Mutex<BTreeMap<ResponseAccount, usize>> = Mutex::new(BTreeMap::new());
@@ -114,6 +120,14 @@ pub(crate) fn check_response_size(byte_count: usize) -> Result<()> {
     }
 }
 
+fn get_charged_bytes(byte_count: usize) -> usize {
+    if byte_count >= MIN_CHARGED_BYTES {
+        byte_count
+    } else {
+        0
+    }
+}
+
 impl ResponseCharge {
     /// Counts `byte_count` bytes that exist already. Returns `None` if they are too few to count.
     pub fn record(byte_count: usize) -> Option<Self> {
@@ -125,8 +139,7 @@ impl ResponseCharge {
     }
 
     fn set_size(&mut self, byte_count: usize) {
-        let [previous, current] = [self.byte_count, byte_count]
-            .map(|count| if count >= MIN_CHARGED_BYTES { count } else { 0 });
+        let [previous, current] = [self.byte_count, byte_count].map(get_charged_bytes);
         self.byte_count = byte_count;
         if current != previous {
             UNSENT_BYTES.fetch_add(current.wrapping_sub(previous), Ordering::Relaxed);
@@ -136,17 +149,30 @@ impl ResponseCharge {
         }
     }
 
-    /// Counts `byte_count` more bytes, also if it fails. Returns `INVALID_ARGUMENT` if the response
-    /// can never fit, and `OVERLOADED` if it exceeds both the limit and the account's share.
+    /// Counts `byte_count` more bytes. Returns `INVALID_ARGUMENT` if the response can never fit, and
+    /// `OVERLOADED` if it exceeds both the limit and the account's share. A failure releases the whole
+    /// charge, so the caller must drop the response.
     pub fn add_bytes(&mut self, byte_count: usize) -> Result<()> {
         self.set_size(self.byte_count + byte_count);
+        self.check_limits(|| COORDINATOR_BYTES.load(Ordering::Relaxed))
+            .inspect_err(|_| self.set_size(0))
+    }
+
+    /// `get_preemptible_bytes` returns the bytes of requests with a lower priority, which are refused
+    /// when they next grow. They are ignored while the total is within twice the limit.
+    fn check_limits(&self, get_preemptible_bytes: impl FnOnce() -> usize) -> Result<()> {
         let byte_count = self.byte_count;
         if byte_count < MIN_CHARGED_BYTES {
             return Ok(());
         }
         check_size(byte_count, 2 * *MAX_UNSENT_BYTES)?;
         let max_bytes = byte_count.max(*MAX_UNSENT_BYTES);
-        if UNSENT_BYTES.load(Ordering::Relaxed) > max_bytes && !self.account.is_within_share() {
+        let total_bytes = UNSENT_BYTES.load(Ordering::Relaxed);
+        if total_bytes > max_bytes
+            && !self.account.is_within_share()
+            && (total_bytes > 2 * *MAX_UNSENT_BYTES
+                || total_bytes - max_bytes > get_preemptible_bytes())
+        {
             return Err(Error::overloaded(
                 format!(
                     "a response of {byte_count} bytes would exceed the limit of {max_bytes} unsent bytes"
@@ -179,17 +205,57 @@ impl Drop for ResponseCharge {
 }
 
 /// The charge of the hits that a coordinator holds for one request.
+///
+/// The first one that reaches the limit has priority over the others until it is dropped, so that one
+/// request finishes. Every other [`ResponseCharge`] has priority over all of them.
 #[derive(Default)]
-pub(crate) struct CoordinatorCharge(Mutex<ResponseCharge>);
+pub(crate) struct CoordinatorCharge(Mutex<CoordinatorState>);
+
+#[derive(Default)]
+struct CoordinatorState {
+    charge: ResponseCharge,
+    has_priority: bool,
+}
+
+impl CoordinatorState {
+    fn set_size(&mut self, byte_count: usize) {
+        let [previous, current] = [self.charge.byte_count, byte_count].map(get_charged_bytes);
+        if current != previous {
+            COORDINATOR_BYTES.fetch_add(current.wrapping_sub(previous), Ordering::Relaxed);
+        }
+        self.charge.set_size(byte_count);
+    }
+}
+
+impl Drop for CoordinatorState {
+    fn drop(&mut self) {
+        self.set_size(0);
+        if self.has_priority {
+            IS_PRIORITY_TAKEN.store(false, Ordering::Relaxed);
+        }
+    }
+}
 
 impl HitMemory for CoordinatorCharge {
     fn add_bytes(&self, byte_count: usize) -> Result<()> {
-        self.0.lock().add_bytes(byte_count)
+        let state = &mut *self.0.lock();
+        state.set_size(state.charge.byte_count + byte_count);
+        state.charge.check_limits(|| {
+            state.has_priority =
+                state.has_priority || !IS_PRIORITY_TAKEN.swap(true, Ordering::Relaxed);
+            if state.has_priority {
+                COORDINATOR_BYTES
+                    .load(Ordering::Relaxed)
+                    .saturating_sub(state.charge.byte_count)
+            } else {
+                0
+            }
+        })
     }
 
     fn remove_bytes(&self, byte_count: usize) {
-        let charge = &mut *self.0.lock();
-        charge.set_size(charge.byte_count - byte_count);
+        let state = &mut *self.0.lock();
+        state.set_size(state.charge.byte_count - byte_count);
     }
 
     fn check_response_size(&self, byte_count: usize) -> Result<()> {
@@ -203,8 +269,39 @@ mod tests {
 
     use super::*;
 
+    /// The counters belong to the process.
+    static PROCESS_LOCK: Mutex<()> = Mutex::new(());
+
+    #[test]
+    fn one_of_two_competing_requests_finishes() {
+        let _guard = PROCESS_LOCK.lock();
+        let tenth = *MAX_UNSENT_BYTES / 10;
+        // The second iteration needs the priority that the first one released.
+        for _ in 0..2 {
+            let [first, second] = [(); 2].map(|()| CoordinatorCharge::default());
+            first.add_bytes(4 * tenth).unwrap();
+            second.add_bytes(4 * tenth).unwrap();
+            first.add_bytes(3 * tenth).unwrap();
+            assert_eq!(second.add_bytes(0).unwrap_err().code, ErrorCode::Overloaded);
+            first.add_bytes(0).unwrap();
+
+            // Unsent responses refuse a request with priority too.
+            let unsent = ResponseCharge::record(4 * tenth);
+            assert_eq!(first.add_bytes(0).unwrap_err().code, ErrorCode::Overloaded);
+            drop((unsent, first));
+
+            let mut response = ResponseCharge::admit(7 * tenth).unwrap().unwrap();
+            response.add_bytes(7 * tenth).unwrap();
+            // The total never exceeds twice the limit.
+            let error = response.add_bytes(3 * tenth).unwrap_err();
+            assert_eq!(error.code, ErrorCode::Overloaded);
+            assert_eq!(response.byte_count, 0);
+        }
+    }
+
     #[test]
     fn large_responses_are_refused_until_unsent_ones_are_dropped() {
+        let _guard = PROCESS_LOCK.lock();
         let unsent = ResponseCharge::record(*MAX_UNSENT_BYTES);
         let error = ResponseCharge::admit(MIN_CHARGED_BYTES).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);

@@ -24,6 +24,11 @@ pub(super) fn measure_hits(hits: &[Hit]) -> usize {
     sizes.sum()
 }
 
+/// Returns the bytes that are charged for `hits`.
+pub(super) fn measure_charged_bytes(hits: &[Hit]) -> usize {
+    size_of_val(hits) + measure_hits(hits)
+}
+
 /// Keeps hits counted until it is dropped.
 pub(super) struct HitCharge<'a> {
     memory: Option<&'a dyn HitMemory>,
@@ -38,9 +43,17 @@ impl<'a> HitCharge<'a> {
 
     /// Fails like [`HitMemory::add_bytes`].
     pub fn add_hits(&self, hits: &[Hit]) -> Result<()> {
-        let byte_count = size_of_val(hits) + measure_hits(hits);
+        let byte_count = measure_charged_bytes(hits);
         self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
         (self.memory).map_or(Ok(()), |memory| memory.add_bytes(byte_count))
+    }
+
+    /// Releases `byte_count` bytes of the hits that were added.
+    pub fn remove_bytes(&self, byte_count: usize) {
+        self.byte_count.fetch_sub(byte_count, Ordering::Relaxed);
+        if let Some(memory) = self.memory {
+            memory.remove_bytes(byte_count);
+        }
     }
 }
 

@@ -4,12 +4,73 @@ use tidegate_core::RowKey;
 use tidegate_index::collector::{Collector, Rank, ScoreScale};
 use tidegate_proto::Hit;
 
+use super::memory::measure_charged_bytes;
+
+/// The hits of a round are pruned only from this size, because that ranks them once more.
+const MIN_PRUNED_BYTES: usize = 1 << 20;
+
 /// Returns the rank that `hit` had on the node that found it.
 pub(super) fn rank_hit(scale: ScoreScale, hit: &Hit, own_rows: &[RowKey]) -> Rank {
     let is_own_row = !own_rows.is_empty() && own_rows.contains(&RowKey::from_id(&hit.id));
     match hit.tiny_score {
         0.0 => Rank::from_score(scale, hit.score, is_own_row),
         score => Rank::from_score(scale, score, is_own_row),
+    }
+}
+
+/// The hits that the shards of one round have returned. They are merged in the order of the round,
+/// so that the result does not depend on the order of arrival.
+pub(super) struct RoundHits {
+    pub parts: Vec<Vec<Hit>>,
+    scale: ScoreScale,
+    k: usize,
+    byte_count: usize,
+}
+
+impl RoundHits {
+    pub fn new(merged: &MergedHits, shard_count: usize) -> Self {
+        Self {
+            parts: vec![Vec::new(); shard_count],
+            scale: merged.scale,
+            k: merged.k,
+            byte_count: 0,
+        }
+    }
+
+    /// Stores the `hits` of the round's shard at `index`. Returns the charged bytes of the hits that
+    /// it dropped because `k` other rows are better.
+    pub fn insert_part(&mut self, index: usize, hits: Vec<Hit>, own_rows: &[RowKey]) -> usize {
+        self.byte_count += measure_charged_bytes(&hits);
+        self.parts[index] = hits;
+        if self.byte_count < MIN_PRUNED_BYTES {
+            return 0;
+        }
+        let mut collector = Collector::new(self.k);
+        for hit in self.parts.iter().flatten() {
+            collector.insert(rank_hit(self.scale, hit, own_rows), hit.id.as_str(), ());
+        }
+        let Some((kth_rank, kth_id)) = collector
+            .get_last()
+            .map(|last| (last.rank, last.key.to_owned()))
+        else {
+            return 0;
+        };
+        drop(collector);
+        for part in &mut self.parts {
+            // No part becomes empty, because `MergedHits` does not sort a single part.
+            let mut is_first = true;
+            part.retain(|hit| {
+                std::mem::take(&mut is_first)
+                    || (rank_hit(self.scale, hit, own_rows), &hit.id) <= (kth_rank, &kth_id)
+            });
+            part.shrink_to_fit();
+        }
+        let byte_count = self
+            .parts
+            .iter()
+            .map(|part| measure_charged_bytes(part))
+            .sum();
+        std::mem::replace(&mut self.byte_count, byte_count) - byte_count
     }
 }
 

@@ -161,3 +161,40 @@ async fn hits_are_charged_while_other_shards_and_searches_are_pending() {
         assert_eq!(*memory.used_bytes.lock(), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_hits_that_can_be_among_the_best_stay_charged() {
+    const ID_BYTES: usize = 20_000;
+    let cluster = Cluster::start_hashed(8);
+    cluster.set_shard_behavior(0, Behavior::Slow(Duration::from_millis(100)));
+    for index in 0..400 {
+        // Equal scores are ordered by id.
+        let id = format!("{index:0ID_BYTES$}");
+        cluster.upsert_row(
+            &id,
+            -1000.0 - (index % 13) as f32,
+            tidegate_core::Timestamp(2),
+        );
+    }
+    // The shards return about 320 hits for each search.
+    for (search_count, max_hits) in [(1, 120), (2, 200)] {
+        let memory = std::sync::Arc::new(FakeMemory {
+            max_bytes: max_hits * ID_BYTES,
+            other_bytes: 0,
+            used_bytes: 0.into(),
+        });
+        let request = Request {
+            position: -1000.0,
+            k: 40,
+            search_count,
+            is_exact: true,
+            timeout: Duration::from_secs(60),
+            memory: Some(memory.clone()),
+            ..Request::default()
+        };
+        let answer = cluster.search(&request).await.unwrap();
+        let expected = cluster.search_exactly(&request, answer.watermark.0);
+        assert!(answer.result.unwrap() == vec![expected; search_count]);
+        assert_eq!(*memory.used_bytes.lock(), 0);
+    }
+}
