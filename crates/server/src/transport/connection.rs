@@ -158,6 +158,11 @@ impl Acceptor {
         registration: Registration,
         is_tls: bool,
     ) -> io::Result<()> {
+        let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
+        let socket = BacklogStream {
+            stream: socket,
+            backlog: backlog.clone(),
+        };
         match (&self.tls, is_tls) {
             (Some(tls), true) => {
                 let handshake = tls.borrow().accept(socket);
@@ -166,15 +171,19 @@ impl Acceptor {
                 let stream = timeout(IDLE_TIMEOUT, handshake)
                     .await?
                     .ok_or(io::ErrorKind::ConnectionAborted)??;
-                self.serve_http(stream, address, registration, None).await
+                self.serve_http(stream, address, registration, backlog, None)
+                    .await
             }
             (Some(_), false) => {
                 let error = Error::invalid_argument("this node requires TLS: use an https:// URL");
-                self.serve_http(socket, address, registration, Some(error))
+                self.serve_http(socket, address, registration, backlog, Some(error))
                     .await
             }
             (None, true) => Err(io::Error::other("the client started TLS, which is off")),
-            (None, false) => self.serve_http(socket, address, registration, None).await,
+            (None, false) => {
+                self.serve_http(socket, address, registration, backlog, None)
+                    .await
+            }
         }
     }
 
@@ -184,6 +193,7 @@ impl Acceptor {
         stream: S,
         address: SocketAddr,
         registration: Registration,
+        backlog: Arc<parking_lot::Mutex<Backlog>>,
         refusal: Option<Error>,
     ) -> io::Result<()>
     where
@@ -204,18 +214,13 @@ impl Acceptor {
         };
         let stream =
             SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
-        let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
-        let stream = BacklogStream {
-            stream,
-            backlog: backlog.clone(),
-        };
         let handler = service_fn(|mut request: Request<Incoming>| {
             if !has_request.swap(true, Ordering::Relaxed) {
                 registration.establish();
             }
             // An HTTP/2 connection may carry ordinary requests beside a bulk one.
             let is_sequential = request.version() < Version::HTTP_2;
-            if is_sequential && let Some(start) = backlog.lock().record_request() {
+            if is_sequential && let Some(start) = backlog.lock().get_start() {
                 request.extensions_mut().insert(start);
             }
             let select_thread = move |size: SizeHint| {
