@@ -139,6 +139,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Runs on separate machines](decisions/system/cluster-runs.md)
 - [Cluster versions](decisions/system/cluster-versions.md) (superseded)
 - [What the correctness fixes of 0.3.0 cost](decisions/system/correctness-cost-0.3.md)
+- [What the last fixes of 0.4.0 cost](decisions/system/correctness-cost-0.4.md)
 - [What the correctness fixes of 0.2.0 cost](decisions/system/correctness-cost.md)
 - [Measurements of releases 0.1 to 0.3](decisions/system/earlier-measurements.md)
 - [Kubernetes manifests: a marker for the init Job, and the host's shared memory](decisions/system/kubernetes-manifests.md)
@@ -172,6 +173,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An independent check before release 0.4.0](decisions/verification/release-check-0.4.md)
 - [The testers' reproductions on release 0.4.0](decisions/verification/reproductions-0.4.md)
 - [An attempt to break the fixes of lost data and wrong answers](decisions/verification/section-a-check.md)
+- [Three tests that failed under overload](decisions/verification/tests-under-overload.md)
 - [Generated rows that are as hard as text embeddings](decisions/verification/text-like-rows.md)
 
 ## Open bugs
@@ -179,16 +181,20 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
+- [One damaged record stops a single node for good](bugs/damaged-record-stops-single-node.md)
+- [A founder that was emptied after a fork did not rejoin](bugs/emptied-fork-does-not-rejoin.md)
 - [After a return to a machine snapshot, an increment restores undone rows](bugs/increment-after-directory-rollback.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
 - [A load mismatch goes unnoticed in a row with a long vector or string](bugs/load-mismatch-missed-for-rows-with-records.md)
+- [A follower that missed attribute updates aborts at every start](bugs/missed-updates-abort-returning-replica.md)
 - [Under uWSGI's default fork, a worker with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
+- [A leader that no quorum has acknowledged blocks `proceed-without`](bugs/unacknowledged-leader-blocks-recovery.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 - [On very small index nodes, a layout of rows with long strings never finishes](bugs/unsaved-long-values-block-layout.md)
 
@@ -277,6 +283,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Names of deleted attributes keep new ones unindexed](bugs/deleted-attribute-names-block-indexing.md)
 - [Deleting the long rows of a collection freed no disk space](bugs/deleted-long-rows-keep-disk.md)
 - [The recovered log of a deposed leader made the tokens of lost writes valid](bugs/deposed-leader-log-validates-lost-tokens.md)
+- [A purge times out on a leader that is deposed during it](bugs/deposed-leader-never-purges-log.md)
 - [Import dropped the column of a directory partitioning](bugs/directory-partition-column-dropped.md)
 - [11: a restart ended a checksum dispute, and a damaged row replaced the right one](bugs/dispute-forgotten-spreads-wrong-rows.md)
 - [A dispute can outlast the emptying of the wrong replica](bugs/dispute-outlasts-emptied-opponent.md)
@@ -360,6 +367,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An import fails if its link suddenly slows](bugs/import-fails-after-link-slows.md)
 - [An import from a named pipe hung](bugs/import-named-pipe-hangs.md)
 - [99: an import over 5 Mbit/s or less failed](bugs/import-slow-uplink-fails.md)
+- [An increment on a scoped key's backup verifies, but cannot be restored](bugs/increment-on-limited-base-is-unrestorable.md)
 - [58: abandoned reads through an index node blocked writes and strong reads](bugs/index-node-abandoned-reads.md)
 - [50: an index node's memory alarm outlasts the deletion of 60% of the rows](bugs/index-node-alarm-ignores-deletes.md)
 - [An index node ended a running `count` after 1.1 s although it had no `timeout_ms`](bugs/index-node-ends-reads-without-timeout.md)
@@ -369,6 +377,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [37: after all log nodes were replaced, an index node dialed the old ones](bugs/index-node-keeps-replaced-members.md)
 - [131: an index node refused a valid JSON write](bugs/index-node-refuses-valid-json-write.md)
 - [A single node whose seeds name an index node does not restart](bugs/index-node-seed-blocks-single-node.md)
+- [The manual said that no start reads the long vectors](bugs/index-node-start-reads-all-vectors.md)
 - [An index node stayed in an abandoned epoch with a higher number](bugs/index-node-stays-in-abandoned-epoch.md)
 - [On slow links, index nodes fail every strong search](bugs/index-node-strong-read-fails-on-slow-links.md)
 - [59: an index node had no limit on unsent responses](bugs/index-node-unsent-limit.md)
@@ -427,11 +436,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [40: a sharded batch that needed over a second never finished under writes](bugs/long-batch-never-finishes.md)
 - [A long batch search filled the memory of a log node](bugs/long-batch-pins-log-node.md)
 - [A long batch search kept overwritten rows until writes were refused](bugs/long-batch-pins-overwrites.md)
+- [A grouped search was refused if its groups had long values](bugs/long-group-values-fail-search.md)
 - [56: `member add` failed if the new node's installation took over 15 s](bugs/long-installation-fails-member-add.md)
 - [A single search of over 6 s loses its watermark between its rounds](bugs/long-search-loses-watermark.md)
 - [120: a write with a long timeout got `REQUEST_EXPIRED` after a 130 s outage](bugs/long-write-expires-in-outage.md)
 - [A Python write that was never sent expired in a long partition](bugs/long-write-expires-in-partition.md)
 - [After the loss of the oldest zone, every member command is refused](bugs/lost-zone-blocks-member-commands.md)
+- [`$match` missed array elements in a filter with many conditions](bugs/match-skips-array-elements.md)
 - [A lagging member fetched the state of a fork](bugs/member-catches-up-from-fork.md)
 - [17: merging tokens of two epochs dropped the later timestamp](bugs/merge-across-epochs-loses-token.md)
 - [A second merge across epochs dropped the session's newest row](bugs/merged-token-drops-newest-row.md)
@@ -440,7 +451,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One follower with a memory alarm refused large updates](bugs/minority-alarm-refuses-updates.md)
 - [71: a rare filter that correlates with the vectors had a recall of 0.87](bugs/minority-filter-recall.md)
 - [A leader with a load mismatch acknowledges writes that are then lost](bugs/mismatched-leader-loses-write.md)
-- [A follower that missed attribute updates aborts at every start](bugs/missed-updates-abort-returning-replica.md)
 - [A single node without `log/` started as an empty database](bugs/missing-log-directory-founds-database.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bugs/missing-syncs-in-checkpoint-files.md)
 - [During an upgrade, a cut-off node held writes until their timeout](bugs/mixed-cluster-cut-off-write-waits.md)
@@ -467,6 +477,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An `.npz` with ids lost the attributes of its metadata file](bugs/npz-with-ids-ignores-metadata.md)
 - [A NumPy date was sent as a midnight time](bugs/numpy-date-becomes-midnight.md)
 - [A NumPy date operand missed stored midnights](bugs/numpy-date-operand-misses-midnight.md)
+- [The backup command of 0.3.0 silently omits aliases, text attributes and the vector type](bugs/old-backup-command-drops-settings.md)
 - [One old disk made the node with the newest epoch stop as diverged](bugs/old-disk-diverges-newest-epoch.md)
 - [An old member list left a client without a usable node](bugs/old-member-list-strands-client.md)
 - [During an upgrade, a hybrid search returned the hits of its vector alone](bugs/old-node-ignores-text-fields.md)
@@ -513,6 +524,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On the default index, rare queries between two large topics had a recall of 0.92](bugs/partitioned-two-topic-recall.md)
 - [Clients retried `OVERLOADED` freely beside a pending copy](bugs/pending-copy-bypasses-retry-budget.md)
 - [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
+- [A pipelined write behind a running request still restores a deleted row](bugs/pipelined-write-behind-running-request.md)
+- [After one pause, a node keeps refusing the writes of a pipelining connection](bugs/pipelined-writes-refused-after-pause.md)
 - [77: filtered recall on 2-dimension points was 0.94](bugs/planar-region-filter-recall.md)
 - [Six mismatches with the contracts of Linux and of libraries](bugs/platform-contract-mismatches.md)
 - [`attributes=frame.to_struct()` cut Polars times to microseconds](bugs/polars-attribute-rows-lose-nanoseconds.md)
@@ -544,6 +557,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [106: a pytz datetime was stored one hour off](bugs/pytz-datetime-shifts-instant.md)
 - [A staged duplicate that waited during `purge` logged a deleted row](bugs/queued-duplicate-logs-purged-row.md)
 - [Updates whose rows grow while they wait skip the memory check](bugs/queued-updates-abort-replicas.md)
+- [A write that waited behind others of its connection restored a deleted row](bugs/queued-write-restores-row.md)
 - [`TidegateQuorumAtRisk` counted members without a vote](bugs/quorum-alert-counts-learners.md)
 - [125: the quorum alert missed a replica that was cut off or out of space](bugs/quorum-alert-misses-cut-off-replica.md)
 - [A leader without a quorum blocked `proceed-without`](bugs/quorumless-leader-blocks-proceed-without.md)
@@ -618,6 +632,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The recall metric did not fall with the real recall](bugs/sampled-recall-never-falls.md)
 - [A restarted log node could load a wrong write limit](bugs/saved-write-limit-is-wrong.md)
 - [A write outside its key's scope gets an unknown outcome](bugs/scope-refusal-reported-as-unknown.md)
+- [A scoped key changes a row that other tenants read](bugs/scoped-key-changes-shared-row.md)
 - [With a `score_threshold`, recall stayed at 0.88](bugs/score-threshold-recall.md)
 - [67: a harmless `score_threshold` made a sharded search lose most matches](bugs/score-threshold-skips-shards.md)
 - [Recall at `k` 2 stayed at 0.93](bugs/second-hit-recall.md)
@@ -634,6 +649,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Concurrent batches abort the node that coordinates them](bugs/sharded-batches-exhaust-coordinator.md)
 - [A sharded cluster paced no bulk write, and its searches failed](bugs/sharded-bulk-writes-are-not-paced.md)
 - [38: a sharded `cluster up` deadlocked once its index nodes were marked down](bugs/sharded-cluster-up-restart-hangs.md)
+- [Shards returned the wrong hits if their scores underflowed](bugs/shards-misorder-tiny-scores.md)
 - [Searches over shards miss rare outliers](bugs/shards-miss-rare-outliers.md)
 - [`shards --wait` hung if its node died](bugs/shards-wait-hangs-on-dead-node.md)
 - [A returning replacement does not stop a revived membership whose log is shorter](bugs/short-fork-keeps-serving.md)
@@ -661,6 +677,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A short outage made a replica that was too small drop the old layout](bugs/small-replica-vacated-in-outage.md)
 - [Small row files accumulate until the node aborts](bugs/small-row-files-exhaust-mappings.md)
 - [Beside many small rows, the history of large rows raised the memory alarm](bugs/small-rows-hide-large-history.md)
+- [An idle coordinator refuses a search with a small response](bugs/small-sharded-response-refused.md)
 - [68: a small tenant's recall on shards stayed at 0.5](bugs/small-tenant-recall.md)
 - [Small collections of tiny vectors keep the shard map from settling](bugs/small-tiny-collections-never-settle.md)
 - [Small updates of wide rows aborted a node in the attribute compactor](bugs/small-updates-abort-compactor.md)
@@ -707,6 +724,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [53: a state transfer looped on the receiver's own damaged file](bugs/transfer-reuses-damaged-file.md)
 - [123: the source of a state transfer kept the files of deleted rows](bugs/transfer-source-keeps-deleted-files.md)
 - [One temporary read error cut a replica's log for good](bugs/transient-read-error-cuts-log.md)
+- [Two clients with large HTTP batches refuse each other on a coordinator](bugs/two-sharded-batches-refuse-each-other.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bugs/two-topic-queries-skip-shards.md)
 - [The TypeScript client downloaded the state of every index with each status](bugs/typescript-client-polls-all-indexes.md)
 - [A replica without a quorum keeps deleted rows in its log past the retention](bugs/uncommitted-tail-blocks-retention.md)

@@ -1,0 +1,22 @@
+# What the last fixes of 0.4.0 cost
+
+Three replicas with 3M × 64 rows carried one share each for 40 s, on an idle 32-core AMD EPYC. The release candidate (c8fc81fa) alternated three times with the fixed build (c2eb9c0c).
+Every run passed, with no failed request. The later fixes of pipelined writes and of a coordinator's memory were not timed.
+
+```sh
+benchmarks/peers/replica_share.sh target/release/tidegate --seed 5113 --warmup 10 --duration 40
+```
+
+| Build | Cores a replica | Recall@10 | Search p99, ms | Write p99, ms | Bulk load, s |
+|---|---|---|---|---|---|
+| Candidate | 1.94, 2.06, 2.44 | 0.971, 0.973, 0.973 | 11, 12, 17 | 20, 20, 23 | 28, 27, 29 |
+| Fixed | 2.12, 2.48, 2.48 | 0.971, 0.974, 0.976 | 12, 17, 18 | 20, 22, 24 | 26, 28, 28 |
+
+The fixed build took more CPU in each pair, by 2% to 20%. The ranges overlap, and both builds became slower during the series.
+
+This workload has no shards and few selective filters, where the costs are larger:
+
+- Searches with rare or changing filters, and the later rounds of grouped ones, ask every shard. Their throughput was not measured.
+- In one run of a tester (a model) on a busy machine, three conditions with about 480 matches among 2M rows took 9.0 ms of CPU a search, against 1.3 ms before and 5.8 ms in 0.3.0.
+  The likely cause is the test for few matches.
+- Two clients that each repeat a batch of 103 MB on a coordinator of 2 GiB complete 13 batches in 25 s, against 22 before.
