@@ -4,6 +4,9 @@
 //! some timestamp, from an earlier backup or an interrupted dump, can therefore ask any node for the
 //! rest. As in a [state transfer](tidegate_store::difference), deletes need no tombstones: the dump
 //! lists a fingerprint of every id, and the receiver drops the rows that are not listed.
+//!
+//! A timestamp identifies those rows only while no history has been undone. The dump can therefore
+//! start with a fingerprint of every row version, by which the receiver checks that it has them.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -20,7 +23,10 @@ use tidegate_core::{
 use tidegate_filter::Scope;
 use tidegate_index::ReadTarget;
 use tidegate_log::{ChecksumState, ReplicatedLog};
-use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag};
+use tidegate_proto::{
+    DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag,
+    VERSION_FINGERPRINT_BYTES, VersionListing,
+};
 use tidegate_store::difference::compute_fingerprint;
 use tidegate_store::disk::{DamagedRow, run_disk_read};
 use tidegate_store::{Collection, Row, Slot, Snapshot, TableView};
@@ -46,6 +52,8 @@ type Position = (Timestamp, Slot);
 /// What a dump sends next. All but the header belong to the current collection.
 enum Phase {
     Header,
+    /// Lists the row versions from this key on.
+    Versions(RowKey),
     /// Sorts the next rows after this position.
     Sorting(Position),
     /// Has rows from the last to the next, and the position after which others may remain.
@@ -94,6 +102,7 @@ pub struct Dump {
     listed_aliases: HashSet<String>,
     scope: Option<Scope>,
     has_listing: bool,
+    has_versions: bool,
     collection_index: usize,
     phase: Phase,
     _permit: OwnedSemaphorePermit,
@@ -211,6 +220,7 @@ impl LogNode {
             listed_aliases,
             scope,
             has_listing: request.include_listing,
+            has_versions: request.include_versions,
             collection_index: 0,
             phase: Phase::Header,
             _permit: permit,
@@ -268,7 +278,21 @@ impl Dump {
             Phase::Header => {
                 message.header = Some(self.build_header());
                 message.encode_raw(buffer);
-                return Some(self.start_collection());
+                return Some(match self.has_versions {
+                    true => self.start_versions(),
+                    false => self.start_collection(),
+                });
+            }
+            Phase::Versions(first_key) => {
+                let (versions, next_key) = self.list_versions(get_table()?, first_key);
+                if !versions.fingerprints.is_empty() {
+                    message.versions = Some(versions);
+                    message.encode_raw(buffer);
+                }
+                return Some(next_key.map(Phase::Versions).unwrap_or_else(|| {
+                    self.collection_index += 1;
+                    self.start_versions()
+                }));
             }
             Phase::Sorting(after) => {
                 let positions = self.iter_positions(get_table()?, after);
@@ -309,6 +333,15 @@ impl Dump {
         }))
     }
 
+    /// The rows of the first collection follow the versions of the last.
+    fn start_versions(&mut self) -> Phase {
+        if self.collection_index < self.collections.len() {
+            return Phase::Versions(RowKey(0));
+        }
+        self.collection_index = 0;
+        self.start_collection()
+    }
+
     fn start_collection(&self) -> Phase {
         let collection = self.collections.get(self.collection_index);
         collection.map_or(Phase::End, |&(_, base)| {
@@ -332,6 +365,40 @@ impl Dump {
         let get_position = move |slot| Some((table.get_lifetime(slot)?.commit_timestamp, slot));
         let positions = table.scan_slots().filter_map(get_position);
         positions.filter(move |&position| position > after && self.is_in_scope(table, position.1))
+    }
+
+    /// Returns the versions from `first_key` on, and the first key of the next listing.
+    fn list_versions(
+        &self,
+        table: TableView<'_>,
+        first_key: RowKey,
+    ) -> (VersionListing, Option<RowKey>) {
+        let base = self.collections[self.collection_index].1;
+        let (mut versions, mut next_key) = (Vec::<(u64, u64, bool)>::new(), None);
+        let slots = table.scan_by_key(first_key).map(|(_, slot)| slot);
+        for (_, row) in table.read_rows(slots.filter(|&slot| self.is_in_scope(table, slot))) {
+            let key = RowKey::from_id(row.id);
+            if versions.len() >= LISTING_LENGTH && versions[versions.len() - 1].0 < key.0 {
+                next_key = Some(key);
+                break;
+            }
+            versions.push((
+                key.0,
+                row.compute_fingerprint(),
+                row.commit_timestamp <= base,
+            ));
+        }
+        // Rows that share a key get the same order on every replica.
+        versions.sort_unstable();
+        let mut listing = VersionListing::default();
+        for (_, fingerprint, is_omitted) in versions {
+            let bytes = &fingerprint.to_le_bytes()[..VERSION_FINGERPRINT_BYTES];
+            listing.fingerprints.extend(bytes);
+            if is_omitted {
+                listing.omitted_fingerprints.extend(bytes);
+            }
+        }
+        (listing, next_key)
     }
 
     fn list_ids(&self, table: TableView<'_>, first_key: RowKey) -> IdListing {
@@ -390,6 +457,7 @@ impl Dump {
             cluster_id: self.identity.cluster_id,
             epoch: self.identity.epoch,
             has_listing: self.has_listing,
+            has_versions: self.has_versions,
             scope: self.scope.as_ref().map_or("", Scope::as_str).to_owned(),
             ..DumpHeader::default()
         }

@@ -27,5 +27,8 @@ pub const PROXY_METADATA_KEY: &str = "tidegate-proxy";
 /// Largest request in such a call. A vector component takes 4 bytes, but as few as 2 in the caller's JSON.
 pub const MAX_PROXIED_REQUEST_BYTES: usize = 2 * tidegate_core::limits::MAX_REQUEST_BYTES;
 
+/// The size of each fingerprint in a [`VersionListing`].
+pub const VERSION_FINGERPRINT_BYTES: usize = 5;
+
 /// The encoded `FileDescriptorSet`, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -143,9 +143,11 @@ async fn start_stream(
     let mut stream = wait_for_response(call).await?.into_inner();
     let message = wait_for_response(stream.message()).await?;
     match message.and_then(|message| message.outline.header) {
-        Some(header) if header.has_listing || !needs_listing => Ok((header, stream)),
+        Some(header) if (header.has_listing && header.has_versions) || !needs_listing => {
+            Ok((header, stream))
+        }
         Some(_) => Err(tidegate_core::Error::unavailable(
-            "a node before release 0.4 sends no increment",
+            "the node sends no verifiable increment; upgrade it",
         )),
         None => Err(tidegate_core::Error::unavailable("the dump has no header")),
     }

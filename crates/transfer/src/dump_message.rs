@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use prost::Message;
-use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, IdListing, Row};
+use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse, IdListing, Row, VersionListing};
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
@@ -18,6 +18,8 @@ pub(crate) struct Outline {
     pub rows: Vec<RowOutline>,
     #[prost(message, tag = 4)]
     pub listing: Option<IdListing>,
+    #[prost(message, tag = 5)]
+    pub versions: Option<VersionListing>,
 }
 
 #[derive(Message)]

@@ -7,13 +7,14 @@ base has and how far an interrupted backup came. In slot or id order, a resumed 
 
 **Deletes.** The store keeps no tombstones beyond its retention, so an increment lists an 8-byte hash of every live id, as the row difference
 of a state transfer does. That is 0.2% of a row of 4 KB. A set sketch would be smaller, but needs the base's ids, and so a read of the whole
-base. With the listing, only the first header of the base is read.
+base.
 
 **Resuming.** After a failure, the backup opens a dump at a new watermark on any member and appends it as a segment: an increment of the
 rows so far. This works in a pipe too. `--resume` stores the timestamps and the checksum state beside the target, so that a new process can do the same.
 
 **History.** A forced recovery can make an old row live again without a new timestamp. The header has the cluster id and the epoch, and an
-increment across either is refused.
+increment across either is refused. Other rollbacks keep the epoch, so the rows that a segment leaves out are also
+[compared with a list of row versions](../../bugs/increment-after-directory-rollback.md) at the end of its base. The figures below predate that.
 
 **Restore.** Segments are written in order into hidden collections, and a scan then deletes the ids that the last listing lacks. Reading the
 newest increment first would skip overwritten rows, but needs all ids in memory and cannot read a pipe. Nothing is visible before the commit,

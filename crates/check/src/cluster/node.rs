@@ -194,7 +194,12 @@ impl Node {
 
     /// Returns the files in shared memory that name this node's log directory.
     pub fn list_flush_records(&self) -> Result<Vec<PathBuf>> {
-        let data_directory = self.description.data_dir.canonicalize()?;
+        Self::find_flush_records(&self.description.data_dir)
+    }
+
+    /// Like [`Self::list_flush_records`], for any node with `data_directory`.
+    pub fn find_flush_records(data_directory: &Path) -> Result<Vec<PathBuf>> {
+        let data_directory = data_directory.canonicalize()?;
         let record_directory = format!("/dev/shm/tidegate-{}", data_directory.metadata()?.uid());
         if !fs::exists(&record_directory)? {
             return Ok(Vec::new());

@@ -3,24 +3,28 @@
 //! A backup is one checksummed file, whose byte stream is the length-delimited messages of one or more
 //! dumps, its *segments*. Each has the rows that the base backup and the earlier segments lack. A
 //! segment that has any such predecessor also lists all ids. Only the last segment must be complete,
-//! and the backup has the state at its watermark. See `journal/decisions/rows/incremental-backups.md`.
+//! and the backup has the state at its watermark. A complete segment ends with its [`VersionList`].
+//! See `journal/decisions/rows/incremental-backups.md`.
 
+mod output;
 mod reader;
 mod sink;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use prost::Message;
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{DumpHeader, DumpRequest, DumpResponse};
+use tidegate_proto::{DumpHeader, DumpRequest};
 use tidegate_store::file::{FileFormat, FileSummary};
 use uuid::Uuid;
 
+use self::output::BackupOutput;
 pub(crate) use self::reader::{BackupInput, BackupReader};
-use self::sink::{PartialFile, Sink, Upload};
+use self::sink::{PartialFile, Sink, Upload, VERSIONS_SUFFIX, append_suffix, create_sink};
+use self::versions::VersionList;
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::dump::{Dump, copy_messages};
 use crate::dump_message::DumpMessage;
@@ -35,7 +39,6 @@ const BACKUP_FORMAT: FileFormat = FileFormat {
 /// Version 1 has a single segment, without ids.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 
-const FRAME_BYTES: usize = 2 << 20;
 /// The state for `--resume` is saved whenever the backup has doubled, within these distances.
 const MIN_SAVE_INTERVAL_BYTES: u64 = 4 << 20;
 const MAX_SAVE_INTERVAL_BYTES: u64 = 512 << 20;
@@ -75,6 +78,7 @@ struct ResumeState {
     scope: Option<String>,
     /// By collection id: the backup or its base has every live row through this timestamp.
     saved_timestamps: BTreeMap<u64, u64>,
+    /// That of the bytes which were durable when this state was last saved.
     summary: FileSummary,
     /// Whether a node has reported that the rows it sent may be wrong.
     #[serde(default)]
@@ -85,33 +89,27 @@ struct ResumeState {
 }
 
 impl ResumeState {
-    /// Only the first header of `base` is read. If it has later segments, the increment repeats their rows.
-    fn from_base(base: Option<&Path>) -> Result<Self> {
+    /// `base` is the header of the base's last segment.
+    fn from_base(base: Option<&DumpHeader>) -> Self {
         let backup_id = Uuid::now_v7().to_string();
-        let Some(base) = base else {
-            return Ok(Self {
+        let Some(header) = base else {
+            return Self {
                 backup_id,
                 ..Self::default()
-            });
+            };
         };
-        let BackupReader { header, name, .. } = BackupInput::open(base)?.read_header()?;
-        ensure!(
-            header.cluster_id != 0,
-            "{} is from a release before 0.4; take a full backup",
-            name.display()
-        );
         let ids = header.collections.iter().map(|collection| collection.id);
-        Ok(Self {
+        Self {
             backup_id,
             history: Some((header.cluster_id, header.epoch)),
             saved_timestamps: ids.map(|id| (id, header.watermark)).collect(),
-            base_id: header.backup_id,
-            scope: Some(header.scope),
+            base_id: header.backup_id.clone(),
+            scope: Some(header.scope.clone()),
             ..Self::default()
-        })
+        }
     }
 
-    /// After a forced recovery, a row that is older than the saved timestamp can be live again.
+    /// Timestamps are comparable only within one cluster and epoch.
     fn check_history(&mut self, header: &DumpHeader) -> Result<()> {
         let (cluster_id, epoch) = *self
             .history
@@ -136,57 +134,70 @@ impl ResumeState {
 }
 
 struct BackupWriter {
-    sink: Box<dyn Sink>,
-    /// The context of an error of `sink`.
+    output: BackupOutput,
+    /// The context of an error of `output`.
     error_context: String,
     state: ResumeState,
-    /// The end of the backup, which `sink` has yet to take.
-    chunk: Vec<u8>,
     saved_bytes: u64,
     written_row_count: u64,
+    /// Those of the latest segment, or else of the base. The backup and its base have each of these
+    /// rows through `state.saved_timestamps`.
+    versions: VersionList,
+    /// Where `--resume` keeps `versions`.
+    versions_location: Option<PathBuf>,
+    has_saved_versions: bool,
+    /// Whether the node of the latest dump lists row versions, without which no segment can follow.
+    can_continue: bool,
+}
+
+/// Writes a backup without rows at `location`, from which a later command can read `versions`.
+fn save_versions(versions: &mut VersionList, location: &Path) -> Result<()> {
+    let mut header = DumpHeader {
+        has_listing: false,
+        ..versions.header.clone()
+    };
+    for collection in &mut header.collections {
+        collection.omitted_row_count = collection.row_count;
+    }
+    let mut output = BackupOutput::new(create_sink(location)?, None);
+    output.write_header(header)?;
+    output.write_versions(versions)?;
+    output.commit().map(drop)
 }
 
 impl BackupWriter {
-    fn append_message(&mut self, bytes: &[u8]) {
-        let length = (bytes.len() as u32).to_le_bytes();
-        for payload in [&length[..]].into_iter().chain(bytes.chunks(FRAME_BYTES)) {
-            self.state.summary.encode_frame(payload, &mut self.chunk);
-        }
-    }
-
     fn write_message(&mut self, collection_id: u64, message: &DumpMessage) -> Result<()> {
-        self.append_message(&message.bytes);
+        let is_flushed = self.output.write_message(&message.bytes)?;
         self.written_row_count += message.outline.rows.len() as u64;
         if let Some(row) = message.outline.rows.last() {
             // The next message may have further rows of the same write.
             let timestamp = row.commit_timestamp - 1;
             self.state.saved_timestamps.insert(collection_id, timestamp);
         }
-        if self.chunk.len() < self.sink.get_chunk_bytes() {
-            return Ok(());
-        }
-        self.sink.write_chunk(&mut self.chunk)?;
         let interval = self
             .saved_bytes
             .clamp(MIN_SAVE_INTERVAL_BYTES, MAX_SAVE_INTERVAL_BYTES);
-        if self.can_continue() && self.state.summary.size_bytes >= self.saved_bytes + interval {
-            self.saved_bytes = self.state.summary.size_bytes;
-            self.sink.save_state(&mut self.state)?;
+        let summary = self.output.summary;
+        if is_flushed
+            && self.can_continue
+            && summary.size_bytes >= self.saved_bytes + interval
+            && let Some(location) = &self.versions_location
+        {
+            // The new versions are valid for the previous state too, so they are saved first.
+            if !std::mem::replace(&mut self.has_saved_versions, true) {
+                save_versions(&mut self.versions, location)?;
+            }
+            (self.saved_bytes, self.state.summary) = (summary.size_bytes, summary);
+            self.output.sink.save_state(&mut self.state)?;
         }
         Ok(())
-    }
-
-    /// A node before release 0.4 sends no cluster id, and its rows in no order.
-    fn can_continue(&self) -> bool {
-        self.state
-            .history
-            .is_some_and(|(cluster_id, _)| cluster_id != 0)
     }
 
     fn create_request(&self) -> DumpRequest {
         DumpRequest {
             base_timestamps: self.state.saved_timestamps.clone().into_iter().collect(),
             include_listing: self.state.history.is_some(),
+            include_versions: true,
             refuse_disputed: true,
             max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
             ..DumpRequest::default()
@@ -200,16 +211,19 @@ impl BackupWriter {
         reporter: &OutputReporter,
     ) -> Result<DumpHeader> {
         self.state.check_history(&dump.header)?;
+        self.can_continue = dump.header.has_versions;
+        if dump.header.has_versions {
+            self.versions = VersionList::receive_from_dump(&mut dump, &mut self.versions)?;
+            self.has_saved_versions = false;
+        }
         let header = DumpHeader {
             backup_id: self.state.backup_id.clone(),
             base_id: self.state.base_id.clone(),
             ..dump.header.clone()
         };
-        let message = DumpResponse {
-            header: Some(header.clone()),
-            ..DumpResponse::default()
-        };
-        self.append_message(&message.encode_to_vec());
+        self.output
+            .write_header(header.clone())
+            .with_context(|| self.error_context.clone())?;
         copy_messages(
             reporter.create_progress_bar(dump.validator.count_remaining_rows()),
             || dump.receive_message(),
@@ -231,7 +245,7 @@ impl BackupWriter {
         let mut dump = Dump::open(cluster, &cluster.urls, &self.create_request())?;
         for _ in 1..MAX_SEGMENT_COUNT {
             match self.write_segment(dump, reporter) {
-                Err(error) if is_retryable(&error) && self.can_continue() => {
+                Err(error) if is_retryable(&error) && self.can_continue => {
                     reporter
                         .print_summary(format_args!("{error:#}; continuing at a new watermark"));
                     dump = reopen_dump(cluster, &self.create_request())?;
@@ -244,10 +258,8 @@ impl BackupWriter {
 
     /// Returns the size of the backup.
     fn commit(mut self) -> Result<u64> {
-        self.state.summary.encode_frame(&[], &mut self.chunk);
-        self.sink.write_chunk(&mut self.chunk)?;
-        self.sink.commit()?;
-        Ok(self.state.summary.size_bytes)
+        self.output.write_versions(&mut self.versions)?;
+        self.output.commit()
     }
 }
 
@@ -339,7 +351,10 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             || args.base.as_deref().map(get_identity) != Some(get_identity(&args.target)),
         "{name} is also --base, without which the increment could not be restored"
     );
-    let (mut state, mut chunk) = (ResumeState::from_base(args.base.as_deref())?, Vec::new());
+    let base = args.base.as_deref();
+    let mut versions = base.map(VersionList::read_from_backup).transpose()?;
+    let mut state = ResumeState::from_base(versions.as_ref().map(|base| &base.header));
+    let versions_location = append_suffix(&args.target, VERSIONS_SUFFIX);
     let (
         Target {
             sink,
@@ -348,6 +363,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         },
         cluster,
     ) = open_target(&args)?;
+    let summary = earlier_state.as_ref().map(|earlier| earlier.summary);
     if let Some(earlier) = earlier_state {
         ensure!(
             !earlier.has_suspect_rows,
@@ -357,26 +373,34 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             earlier.base_id == state.base_id,
             "the unfinished backup has another --base; delete {name}.resume to start again"
         );
+        versions = Some(
+            VersionList::read_from_backup(&versions_location).with_context(|| {
+                format!(
+                    "cannot continue the unfinished backup; delete {name}.resume to start again"
+                )
+            })?,
+        );
         reporter.print_summary(format_args!(
             "continuing after {} bytes",
             earlier.summary.size_bytes
         ));
         state = earlier;
-    } else {
-        state.summary = FileSummary::encode_header(BACKUP_FORMAT, &mut chunk);
     }
     let mut writer = BackupWriter {
-        sink,
+        output: BackupOutput::new(sink, summary),
         error_context: format!("cannot write {name}"),
         saved_bytes: state.summary.size_bytes,
         state,
-        chunk,
         written_row_count: 0,
+        versions: versions.unwrap_or_default(),
+        versions_location: args.resume.then_some(versions_location),
+        has_saved_versions: false,
+        can_continue: false,
     };
     let result = writer.write_segments(&cluster, &reporter);
     if result.as_ref().is_err_and(reports_suspect_rows) {
         writer.state.has_suspect_rows = true;
-        writer.sink.save_state(&mut writer.state)?;
+        writer.output.sink.save_state(&mut writer.state)?;
     }
     let header = result?;
     let (row_count, error_context) = (writer.written_row_count, writer.error_context.clone());

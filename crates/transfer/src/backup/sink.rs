@@ -10,15 +10,18 @@ use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path as ObjectPath;
+use tidegate_store::file::{FileReader, FileSummary};
 use tokio::task::JoinHandle;
 
-use super::ResumeState;
+use super::{BACKUP_FORMAT, ResumeState};
 use crate::output::Output;
+use crate::progress::print_message;
 use crate::s3::{S3Object, ignore_absence};
 use crate::staging::{check_destination, commit_file};
 
 const DATA_SUFFIX: &str = ".partial";
 const STATE_SUFFIX: &str = ".resume";
+pub(super) const VERSIONS_SUFFIX: &str = ".resume-versions";
 
 /// S3 allows 10,000 parts, and the size of a backup is unknown. With this growth they hold 3 TB.
 const FIRST_PART_BYTES: usize = 8 << 20;
@@ -60,10 +63,33 @@ fn parse_state(bytes: &[u8]) -> Result<ResumeState> {
         .context("the file of --resume is damaged; delete it to start again")
 }
 
-fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
+pub(super) fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
     let mut path = path.to_owned();
     path.as_mut_os_string().push(suffix);
     path
+}
+
+/// Returns a sink that replaces the file or object at `location`, and cannot be continued.
+pub(super) fn create_sink(location: &Path) -> Result<Box<dyn Sink>> {
+    Ok(match S3Object::from_location(location)? {
+        Some(object) => Box::new(Upload::open(object, true, false)?.0),
+        None => Box::new(Output::create(location, true)?),
+    })
+}
+
+/// Returns whether the file at `path` starts with the intact frames that `summary` describes.
+fn verify_prefix(path: &Path, summary: FileSummary) -> io::Result<bool> {
+    let verify_frames = || {
+        let mut reader = FileReader::open(path, BACKUP_FORMAT)?;
+        while reader.get_summary().size_bytes < summary.size_bytes && reader.read_frame()?.is_some()
+        {
+        }
+        io::Result::Ok(reader.get_summary() == summary)
+    };
+    match verify_frames() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
+        result => result,
+    }
 }
 
 /// A file that a later command can continue.
@@ -92,13 +118,15 @@ impl PartialFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             bytes => Some(parse_state(&bytes?)?),
         };
-        let size_bytes = file.metadata()?.len();
-        if state
-            .take_if(|state| state.summary.size_bytes > size_bytes)
-            .is_some()
+        if let Some(earlier) = &state
+            && !verify_prefix(&path, earlier.summary)?
         {
-            // Its bytes have been deleted.
+            print_message(format_args!(
+                "{} lacks the saved bytes; starting again",
+                path.display()
+            ));
             fs::remove_file(state_path)?;
+            state = None;
         }
         file.set_len(state.as_ref().map_or(0, |state| state.summary.size_bytes))?;
         let destination = destination.to_owned();
@@ -132,7 +160,9 @@ impl Sink for PartialFile {
         let path = append_suffix(&self.destination, DATA_SUFFIX);
         commit_file(&path, &self.destination, self.is_overwriting)?;
         // A small backup has saved no state.
-        fs::remove_file(append_suffix(&self.destination, STATE_SUFFIX)).ok();
+        for suffix in [STATE_SUFFIX, VERSIONS_SUFFIX] {
+            fs::remove_file(append_suffix(&self.destination, suffix)).ok();
+        }
         Ok(())
     }
 }
@@ -247,8 +277,11 @@ impl Sink for Upload {
         } = &self.object;
         runtime.block_on(store.complete_multipart(path, &self.id, parts))?;
         self.is_retained = true;
-        if let Some(path) = &self.state_path {
-            ignore_absence(runtime.block_on(store.delete(path)))?;
+        if let Some(state_path) = &self.state_path {
+            let versions_path = ObjectPath::parse(format!("{path}{VERSIONS_SUFFIX}"))?;
+            for path in [state_path, &versions_path] {
+                ignore_absence(runtime.block_on(store.delete(path)))?;
+            }
         }
         Ok(())
     }

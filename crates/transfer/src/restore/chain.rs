@@ -71,6 +71,9 @@ fn read_step(backup: &mut BackupReader, is_last: bool) -> Result<Option<Step>> {
     let Some(mut message) = backup.read_message()? else {
         return Ok(None);
     };
+    if message.outline.versions.is_some() {
+        return Ok(Some(Step::Skip));
+    }
     let (header, index) = (&backup.header, message.outline.collection_index as usize);
     Ok(Some(
         match (

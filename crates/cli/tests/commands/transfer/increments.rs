@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::thread;
 
 use rustix::process::Signal;
+use tidegate_check::cluster::Node;
 use tidegate_client::Session;
 use tidegate_client::proto::{Collection, Consistency, ListCollectionsRequest, ReadOptions};
 
@@ -143,6 +144,113 @@ async fn restore_of_one_collection_leaves_the_alias_of_another() {
     assert_eq!(server.export_lines("current").len(), 1);
 }
 
+/// Passes the data directory of `server` to `change_directory` while it is stopped by `signal`.
+fn restart_server(server: &mut Server<'_>, signal: Signal, change_directory: impl FnOnce(&Path)) {
+    server._process.stop(signal);
+    let port = server.url.rsplit(':').next().unwrap();
+    change_directory(&server.directory.join(format!("data-{port}")));
+    let mut serve = create_command(&format!(
+        "serve --listen 127.0.0.1:{port} --data-dir data-{port}"
+    ));
+    server._process = Process::spawn(serve.current_dir(server.directory));
+    wait_until_ready(&server.url);
+}
+
+fn copy_data_directory(server: &mut Server<'_>) {
+    restart_server(server, Signal::TERM, |path| {
+        let copy = path.with_extension("copy");
+        expect_success(Command::new("cp").arg("-a").arg(path).arg(copy));
+    });
+}
+
+/// Returns to the copy of [`copy_data_directory`] as after a reboot, which erases the flush record.
+fn roll_back_data_directory(server: &mut Server<'_>) {
+    restart_server(server, Signal::KILL, |path| {
+        for record in Node::find_flush_records(path).unwrap() {
+            fs::remove_file(record).unwrap();
+        }
+        fs::remove_dir_all(path).unwrap();
+        fs::rename(path.with_extension("copy"), path).unwrap();
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn increment_is_refused_if_its_base_has_an_undone_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut source = Server::start(directory.path());
+    let session = connect(&source.url, Default::default()).await;
+    write_rows(&session, "notes", 0..10, 1.0, 10).await;
+    source.run("backup full");
+    copy_data_directory(&mut source);
+    let session = connect(&source.url, Default::default()).await;
+    write_rows(&session, "notes", 3..4, 2.0, 10).await;
+    source.run("backup overwrite --base full");
+    delete_rows(&session, "notes", 3..4).await;
+    source.run("backup delete");
+
+    roll_back_data_directory(&mut source);
+    let session = connect(&source.url, Default::default()).await;
+    write_rows(&session, "notes", 9..12, 3.0, 10).await;
+    for base in ["overwrite", "delete"] {
+        source.expect_failure(&format!("backup next --base {base}"), "has old rows");
+    }
+    // The history still contains this base.
+    source.run("backup next --base full");
+    let target = Server::start(directory.path());
+    target.run("restore full next");
+    assert!(read_state(&target).await == read_state(&source).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn interrupted_backup_does_not_continue_after_an_undone_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut source = start_large_source(directory.path()).await;
+    copy_data_directory(&mut source);
+    delete_rows(
+        &connect(&source.url, Default::default()).await,
+        "notes",
+        0..1,
+    )
+    .await;
+    kill_resumable_backup(&source);
+    let mut command = source.create_command("backup -");
+    let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut backup = command.spawn().unwrap();
+    let pipe = backup.stdout.as_mut().unwrap();
+    pipe.read_exact(&mut vec![0; 5 << 20]).unwrap();
+
+    roll_back_data_directory(&mut source);
+    let output = backup.wait_with_output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains("has old rows"),
+        "{message}"
+    );
+    source.expect_failure("backup full --resume", "has old rows");
+}
+
+/// Leaves an unfinished backup `full` of a source from [`start_large_source`].
+fn kill_resumable_backup(source: &Server<'_>) {
+    let proxy_url = start_stalling_proxy(&source.url);
+    let mut command = create_command(&format!("backup full --resume --url {proxy_url}"));
+    let mut backup = Process::spawn(command.current_dir(source.directory));
+    wait_until(|| source.directory.join("full.resume").exists());
+    backup.stop(Signal::KILL);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn resumed_backup_does_not_keep_a_damaged_partial_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = start_large_source(directory.path()).await;
+    kill_resumable_backup(&source);
+    let path = directory.path().join("full.partial");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1 << 20] ^= 1;
+    fs::write(path, bytes).unwrap();
+    source.run("backup full --resume");
+    source.run("restore full --dry-run");
+}
+
 /// Changes rows that an interrupted backup has saved, and others that it has not.
 async fn change_large_rows(session: &Session) {
     for start in [0, LARGE_ROW_COUNT - 10] {
@@ -173,13 +281,7 @@ async fn a_piped_backup_continues_after_its_node_was_killed() {
     let (mut pipe, mut bytes) = (backup.stdout.take().unwrap(), vec![0; 2 << 20]);
     pipe.read_exact(&mut bytes).unwrap();
 
-    source._process.stop(Signal::KILL);
-    let port = source.url.rsplit(':').next().unwrap();
-    let mut serve = create_command(&format!(
-        "serve --listen 127.0.0.1:{port} --data-dir data-{port}"
-    ));
-    source._process = Process::spawn(serve.current_dir(directory.path()));
-    wait_until_ready(&source.url);
+    restart_server(&mut source, Signal::KILL, |_| {});
     change_large_rows(&connect(&source.url, Default::default()).await).await;
     pipe.read_to_end(&mut bytes).unwrap();
     assert!(backup.wait().unwrap().success());
