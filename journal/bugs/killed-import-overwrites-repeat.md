@@ -1,19 +1,27 @@
 # Bug: a batch of a killed import overwrites the rows of the repeated import
 
-Status: open
-
 Found by an independent tester of the operator's tools (a model). A file had each id twice. Its import got SIGKILL while a proxy delayed a batch, and the same command then succeeded.
 When the delay ended, about 1,300 rows returned to their first revision.
 
 **Cause.** A batch's `request_id` excludes only copies of that batch, and exempts it from the [check of delayed writes](../decisions/log/delayed-writes.md). So it may commit for 125 s, whatever has changed since.
 After an error or another signal, the command [waits for its batches](import-commits-after-failure.md), which a killed process cannot.
 
-**Fixes considered.** None was tried.
+**Fix.** `import` reads the commit timestamps of a batch's rows, and sends them as its conditions (`crates/transfer/src/overwrite.rs`). A late batch fails as a whole if any of its rows has changed.
+A running import then reads again and sends the two halves, so the last row still wins beside other writers. No command or message changes, so it works on release 0.3.0 too.
 
-| Fix | Obstacle |
+| Rejected | Obstacle |
 |---|---|
-| Check the first copy of a write with a `request_id` for delays too | It covers a paused node, but a node cannot see a delay in a proxy. |
-| Refuse an import's batches once a later import of the collection has begun | It needs replicated state and a new command, and concurrent imports are valid. |
-| Wait 125 s at the start of an import | The command cannot tell that an earlier one was killed, so every import would wait. |
+| Check the first copy of a write with a `request_id` for delays too | A node cannot see a delay in a proxy. |
+| Let the import date its batches for that check | It ignores 200 ms, and a staged batch conflicts with every other batch of the import. |
+| Refuse an import's batches once a later import of the collection has begun | It needs replicated state, and concurrent imports are valid. |
+| Drop a row that has changed since the read | The change may be the killed import's older revision. |
 
-**Expected failure.** `tests/known_bugs/timing_dependent/killed_import_overwrites_repeat.py`.
+**What remains.**
+
+- If all rows of a late batch were absent when it was sent and are absent again, it inserts them. The store keeps nothing of a deleted row, so its state is the same as
+  without the cleanup. Any write with an unknown outcome can commit in this way, and so can the final write of a killed `restore`.
+- A single row that another client rewrites during 8 attempts in a row is sent without a condition, because the import could otherwise never end.
+
+**Costs.** One strong read for each batch, which returns the vectors of the rows that exist, and below cluster version 4 their attributes. The log carries each id twice.
+
+**Test.** `delayed_batch_overwrites_a_newer_row_only_if_its_import_sends_it_again` and `tests/known_bugs/fixed/killed_import_overwrites_repeat.py` failed before the fix.

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Route};
 use tidegate_core::{CollectionSettings, ErrorCode, VectorType};
 use tidegate_proto::{
-    Collection, Consistency, ListCollectionsRequest, ReadOperation, ReadOptions, WriteOperation,
-    WriteResponse,
+    Collection, Consistency, GetRequest, ListCollectionsRequest, ReadOperation, ReadOptions, Row,
+    WriteOperation, WriteResponse,
 };
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,6 +23,8 @@ const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_INTERVAL_MS: u32 = 100;
+/// This many rows of the largest size fit in one response.
+pub(crate) const IDS_PER_REQUEST: usize = 3000;
 const INTERRUPT_EXIT_CODE: i32 = 130;
 
 #[derive(Debug, clap::Args)]
@@ -160,6 +162,27 @@ pub(crate) async fn read_with_retries<R: ReadOperation>(
     request: R,
 ) -> tidegate_core::Result<R::Response> {
     retry_until_timeout(move || client.read(request.clone(), &Route::Any)).await
+}
+
+/// Returns the rows of `collection` with `ids`, as of every acknowledged write.
+pub(crate) async fn fetch_rows(
+    client: &Client,
+    collection: &str,
+    ids: &[String],
+    include_attributes: bool,
+) -> tidegate_core::Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for ids in ids.chunks(IDS_PER_REQUEST) {
+        let request = GetRequest {
+            collection: collection.to_owned(),
+            ids: ids.to_vec(),
+            include_attributes: (!include_attributes).then_some(false),
+            options: Some(create_strong_read_options()),
+            ..GetRequest::default()
+        };
+        rows.extend(read_with_retries(client, request).await?.rows);
+    }
+    Ok(rows)
 }
 
 /// All attempts that may apply share one `request_id`, so a late copy cannot overwrite a later batch.

@@ -6,12 +6,11 @@ use anyhow::Result;
 use tidegate_client::Client;
 use tidegate_core::validation::quote;
 use tidegate_core::{ErrorCode, VectorType};
-use tidegate_proto::{Condition, GetRequest, ScanRequest, Upsert, WriteRequest};
+use tidegate_proto::{Condition, ScanRequest, Upsert, WriteRequest};
 
-use crate::cluster::{Cluster, create_strong_read_options, read_with_retries, write_with_retries};
-
-/// This many rows of the largest size fit in one response.
-const IDS_PER_REQUEST: usize = 3000;
+use crate::cluster::{
+    Cluster, IDS_PER_REQUEST, create_strong_read_options, fetch_rows, write_with_retries,
+};
 
 #[derive(Debug, thiserror::Error)]
 #[error("its ids are row numbers, and collection {} has a different row with the id {}", quote(.collection), quote(.id))]
@@ -56,15 +55,10 @@ pub(crate) async fn find_stored_ids(
 ) -> Result<HashSet<String>> {
     let mut stored_ids = HashSet::new();
     for rows in rows.chunks(IDS_PER_REQUEST) {
-        let request = GetRequest {
-            collection: collection.to_owned(),
-            ids: rows.iter().map(|row| row.id.clone()).collect(),
-            options: Some(create_strong_read_options()),
-            ..Default::default()
-        };
-        let response = read_with_retries(client, request).await?;
+        let ids = Vec::from_iter(rows.iter().map(|row| row.id.clone()));
+        let stored_rows = fetch_rows(client, collection, &ids, true).await?;
         let rows: HashMap<_, _> = rows.iter().map(|row| (&row.id, row)).collect();
-        for row in response.rows {
+        for row in stored_rows {
             let is_equal = rows.get(&row.id).is_some_and(|input| {
                 let rounded = vector_type.round_vector(&input.vector);
                 *rounded.as_ref().unwrap_or(&input.vector) == row.vector

@@ -15,6 +15,7 @@ mod generated_ids;
 mod import;
 mod keepalive;
 mod output;
+mod overwrite;
 mod pending_writes;
 mod progress;
 mod restore;

@@ -9,6 +9,11 @@ use tokio::runtime::Runtime;
 use tokio::sync::RwLock;
 use tokio::task::JoinHandle;
 
+pub(crate) fn is_unknown_outcome(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<tidegate_core::Error>();
+    error.is_some_and(|error| error.code == ErrorCode::OutcomeUnknown)
+}
+
 /// Clones share their state.
 #[derive(Clone, Default)]
 pub(crate) struct PendingWrites {
@@ -28,9 +33,7 @@ impl PendingWrites {
         let has_unknown_outcome = Arc::clone(&self.has_unknown_outcome);
         runtime.spawn(async move {
             let result = write.await;
-            let error = result.as_ref().err();
-            let error = error.and_then(|error| error.downcast_ref::<tidegate_core::Error>());
-            if error.is_some_and(|error| error.code == ErrorCode::OutcomeUnknown) {
+            if result.as_ref().is_err_and(is_unknown_outcome) {
                 has_unknown_outcome.store(true, Ordering::Relaxed);
             }
             drop(guard);

@@ -5,6 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::MAX_IDS_PER_REQUEST;
 use tidegate_core::{RowKey, VectorType};
 use tidegate_proto::{Upsert, WriteRequest};
@@ -12,6 +13,7 @@ use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, write_with_retries};
 use crate::generated_ids::insert_rows;
+use crate::overwrite::overwrite_rows;
 use crate::pending_writes::PendingWrites;
 use crate::upload_window::UploadWindow;
 
@@ -143,7 +145,11 @@ impl<'a> Uploader<'a> {
                 let start = Instant::now();
                 match insert_only_type {
                     Some(vector_type) => insert_rows(client, vector_type, request).await?,
-                    None => drop(write_with_retries(client, request).await?),
+                    // Only one process ever writes to a staging collection.
+                    None if is_staging_name(&request.collection) => {
+                        write_with_retries(client, request).await?;
+                    }
+                    None => overwrite_rows(&client, request).await?,
                 }
                 Ok(start.elapsed())
             });

@@ -231,3 +231,33 @@ fn import_of_row_numbers_into_float16_can_be_repeated() {
     }
     assert_eq!(server.export_lines("notes").len(), 3);
 }
+
+#[test]
+fn delayed_batch_overwrites_a_newer_row_only_if_its_import_sends_it_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let (server, hook) = start_proxied_server(directory.path());
+    let lines = Vec::from_iter((0..20).map(|id| format_line(id, 100 + id)));
+    fs::write(directory.path().join("rows.jsonl"), lines.join("\n")).unwrap();
+    fs::write(directory.path().join("newer.jsonl"), format_line(5, 8)).unwrap();
+    let commands = [
+        "export - --collection notes",
+        "import newer.jsonl --collection notes",
+    ];
+    let commands = Mutex::new(Vec::from(commands.map(|text| server.create_command(text))));
+    let (sender, outputs) = std::sync::mpsc::channel();
+    hook.get_or_init(|| {
+        // The import precedes the first copy of row 5, and the export precedes the second.
+        Box::new(move |bytes| {
+            if contains_bytes(bytes, b"0000000105") {
+                let mut commands = commands.lock().unwrap();
+                if let Some(mut command) = commands.pop() {
+                    sender.send(expect_success(&mut command)).unwrap();
+                }
+            }
+        })
+    });
+    server.run("import rows.jsonl --collection notes");
+    let export = outputs.try_iter().nth(1).expect("the delayed copy applied");
+    assert!(export.contains(&format_line(5, 8)), "{export}");
+    assert_eq!(server.export_lines("notes"), BTreeSet::from_iter(lines));
+}

@@ -1,0 +1,69 @@
+//! Keeps a delayed batch of a killed import from overwriting newer rows.
+//!
+//! Each upsert requires the version that its row had just before it was sent. A running import reads
+//! the versions again after a conflict, and a killed one cannot.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use tidegate_client::Client;
+use tidegate_core::ErrorCode;
+use tidegate_proto::{Condition, Upsert, WriteRequest};
+
+use crate::cluster::{fetch_rows, write_with_retries};
+use crate::pending_writes::is_unknown_outcome;
+
+/// After this many conflicts of one row, another client rewrites it faster than it can be read and
+/// written, and it is sent without a condition.
+const MAX_CONFLICT_COUNT: usize = 8;
+
+/// Returns the conditions that hold until a row of `request` changes.
+async fn fetch_conditions(client: &Client, request: &WriteRequest) -> Result<Vec<Condition>> {
+    let ids = Vec::from_iter(request.upserts.iter().map(|row| row.id.clone()));
+    let rows = match fetch_rows(client, &request.collection, &ids, false).await {
+        // Below cluster version 4, a response cannot leave out the attributes.
+        Err(error) if error.code == ErrorCode::FailedPrecondition => {
+            fetch_rows(client, &request.collection, &ids, true).await?
+        }
+        rows => rows?,
+    };
+    let timestamps: HashMap<_, _> = rows
+        .iter()
+        .map(|row| (&row.id, row.commit_timestamp))
+        .collect();
+    let create_condition = |row: &Upsert| Condition {
+        collection: String::new(),
+        id: row.id.clone(),
+        commit_timestamp: timestamps.get(&row.id).copied().unwrap_or(0),
+    };
+    Ok(request.upserts.iter().map(create_condition).collect())
+}
+
+/// Writes the upserts of `request`, whose ids are distinct, over whatever rows are stored.
+pub(crate) async fn overwrite_rows(client: &Client, mut request: WriteRequest) -> Result<()> {
+    for _ in 0..MAX_CONFLICT_COUNT {
+        let conditional = WriteRequest {
+            conditions: fetch_conditions(client, &request).await?,
+            ..request.clone()
+        };
+        match write_with_retries(client.clone(), conditional).await {
+            Err(error) if error.code == ErrorCode::FailedPrecondition => {}
+            result => return Ok(result.map(drop)?),
+        }
+        if request.upserts.len() > 1 {
+            let second_half = WriteRequest {
+                upserts: request.upserts.split_off(request.upserts.len() / 2),
+                collection: request.collection.clone(),
+                ..WriteRequest::default()
+            };
+            // Both halves end before an error is returned, so that neither commits afterwards.
+            let writes = [request, second_half].map(|half| overwrite_rows(client, half));
+            let results = Box::pin(futures::future::join_all(writes)).await;
+            let errors = results.into_iter().filter_map(Result::err);
+            return errors.max_by_key(is_unknown_outcome).map_or(Ok(()), Err);
+        }
+    }
+    Ok(write_with_retries(client.clone(), request)
+        .await
+        .map(drop)?)
+}
