@@ -9,7 +9,7 @@ use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tidegate_client::{ConnectionOptions, CredentialArgs, is_tls_url, prefetch_address};
+use tidegate_client::{CredentialArgs, is_tls_url, prefetch_address};
 use tidegate_server::NodeStatus;
 use tidegate_transfer::{STATUS_TIMEOUT, find_single_cluster};
 
@@ -36,16 +36,11 @@ pub struct NodeArgs {
 }
 
 impl NodeArgs {
-    /// Returns a client of a `url` that a node has reported. If the user's URLs have TLS, an API key
-    /// is not sent without it.
-    pub fn create_member_client(&self, url: &str) -> anyhow::Result<AdminClient> {
+    /// Returns whether a `url` that a node has reported would get the API key without TLS, although
+    /// the user's URLs have it.
+    pub fn would_expose_key(&self, url: &str) -> bool {
         let has_tls = self.url.iter().all(|url| is_tls_url(url));
-        let options = ConnectionOptions {
-            requires_tls: Some(has_tls && self.credentials.api_key.is_some()),
-            ..Default::default()
-        };
-        options.check_scheme(url)?;
-        AdminClient::new(url, &self.credentials)
+        has_tls && self.credentials.api_key.is_some() && !is_tls_url(url)
     }
 
     /// Returns a client of the only node in `url`, or of the first that has a leader, or else of

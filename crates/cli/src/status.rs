@@ -1,19 +1,25 @@
 //! `tidegate status`.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Args;
 use comfy_table::{Table, presets};
 use futures::future::join_all;
+use serde::Deserialize;
 use serde_json::Value;
 use tidegate_core::Timestamp;
 use tidegate_log::{RecoveryCause, format_node_id};
-use tidegate_server::{BuildVersion, NodeStatus, Progress};
+use tidegate_server::{BuildVersion, MemberStatus, NodeStatus, Progress};
 
-use crate::admin_client::{NodeArgs, has_leader, is_loading};
+use crate::admin_client::{AdminClient, NodeArgs, has_leader, is_loading};
 
 const MAX_PRINTED_INDEXES: usize = 100;
+/// A member whose last report is older counts as unreachable, as on the status page.
+const MAX_REPORT_AGE_MS: u32 = 3000;
+/// No older report makes a member or an index node ready.
+const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct StatusArgs {
@@ -24,14 +30,35 @@ pub struct StatusArgs {
     json: bool,
 }
 
-/// Asks one node for the members and index nodes, and then each of them for its own state.
+fn parse_status(response: &Value) -> anyhow::Result<NodeStatus> {
+    NodeStatus::deserialize(response).context("the node sent an unexpected status")
+}
+
+/// Returns whether `status` lists another node that must not get the API key.
+fn depends_on_reports(args: &NodeArgs, status: &NodeStatus) -> bool {
+    let members = status.members.iter().map(|node| (&node.node_id, &node.url));
+    let index_nodes = status
+        .index_nodes
+        .iter()
+        .map(|node| (&node.node_id, &node.url));
+    let mut nodes = members.chain(index_nodes);
+    nodes.any(|(node_id, url)| *node_id != status.node_id && args.would_expose_key(url))
+}
+
+/// Asks one node for the members and index nodes, and then each of them for its own state. A node
+/// that must not get the API key is described by the reports that the first one has.
 pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     let client = args.node.select_node().await?;
+    let mut response: Value = client.get_status_as().await?;
     if args.json {
-        writeln!(io::stdout(), "{:#}", client.get_status_as::<Value>().await?)?;
-        return Ok(());
+        return Ok(writeln!(io::stdout(), "{response:#}")?);
     }
-    let status = client.get_status().await?;
+    if depends_on_reports(&args.node, &parse_status(&response)?) {
+        // A report from before this command could be that of a node's previous process.
+        tokio::time::sleep(REPORT_LIFETIME).await;
+        response = client.get_status_as().await?;
+    }
+    let status = parse_status(&response)?;
     if is_loading(&status) {
         let state = describe_state(&status);
         return Ok(writeln!(io::stdout(), "{}: {state}", status.node_id)?);
@@ -44,9 +71,13 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
         && status.recovery_cause != Some(RecoveryCause::NotMember.to_string());
     let get_node_status = async |node_id: &str, url: &str| {
         if node_id == status.node_id && (is_member || is_index_node(&status)) {
-            return client.get_status().await;
+            // Behind a balancer, a second request could reach another node.
+            return parse_status(&response).map(Some);
         }
-        let client = args.node.create_member_client(url)?;
+        if args.node.would_expose_key(url) {
+            return Ok(None);
+        }
+        let client = AdminClient::new(url, &args.node.credentials)?;
         let own = client.get_status().await?;
         // A member that refills an empty disk has no cluster yet.
         let cluster_id = own.cluster_id.as_ref().or(status.cluster_id.as_ref());
@@ -56,7 +87,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
             own.node_id,
             own.cluster_id.as_deref().unwrap_or("not founded")
         );
-        Ok(own)
+        Ok(Some(own))
     };
     let member_statuses = join_all(
         status
@@ -78,6 +109,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     let newest_timestamp = member_statuses
         .iter()
         .flatten()
+        .flatten()
         .map(|member| member.applied_timestamp)
         .fold(status.applied_timestamp, Ord::max);
 
@@ -93,15 +125,19 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     ]);
     for (member, own_status) in status.members.iter().zip(&member_statuses) {
         let (role, watermark, state) = match own_status {
-            Ok(own) => (get_role(own), own.watermark.0, describe_state(own)),
+            Ok(Some(own)) => (get_role(own), own.watermark.0, describe_state(own)),
+            Ok(None) => {
+                let (role, state) = describe_report(&status, member);
+                (role, member.watermark.0, state)
+            }
             Err(error) => ("-", member.watermark.0, format!("unreachable ({error})")),
         };
         let release = match own_status {
-            Ok(own) if own.build.is_none() => {
+            Ok(Some(own)) if own.build.is_none() => {
                 tidegate_core::BuildVersion::get_first_release().release
             }
-            Ok(own) => format_release(own.build.as_ref()),
-            Err(_) => format_release(member.build.as_ref()),
+            Ok(Some(own)) => format_release(own.build.as_ref()),
+            Ok(None) | Err(_) => format_release(member.build.as_ref()),
         };
         members.add_row([
             &member.node_id,
@@ -123,7 +159,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
     let statuses = is_member
         .then_some(&status)
         .into_iter()
-        .chain(member_statuses.iter().flatten());
+        .chain(member_statuses.iter().flatten().flatten());
     let statuses = statuses.filter(|status| !status.index_nodes.is_empty());
     if let Some(log_status) = statuses.min_by_key(|status| !has_leader(status)) {
         let nodes = log_status.index_nodes.iter();
@@ -174,7 +210,10 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
 
 /// The lag includes the age of each node's last report. That report can be from a previous
 /// process, so a node is ready only if its entry in `own_statuses` agrees.
-fn format_index_nodes(status: &NodeStatus, own_statuses: &[anyhow::Result<NodeStatus>]) -> String {
+fn format_index_nodes(
+    status: &NodeStatus,
+    own_statuses: &[anyhow::Result<Option<NodeStatus>>],
+) -> String {
     let mut table = create_table([
         "INDEX NODE",
         "ZONE",
@@ -187,7 +226,12 @@ fn format_index_nodes(status: &NodeStatus, own_statuses: &[anyhow::Result<NodeSt
     ]);
     for (node, own_status) in status.index_nodes.iter().zip(own_statuses) {
         let state = match own_status {
-            Ok(own) => {
+            Ok(None) => format!(
+                "{} (reported by {})",
+                describe_readiness(node.is_ready),
+                status.node_id
+            ),
+            Ok(Some(own)) => {
                 // `own.is_ready` is also false while a shard of other nodes is unavailable.
                 let is_ready = own
                     .index_nodes
@@ -236,10 +280,39 @@ fn format_lag(newest_timestamp: u64, watermark: u64) -> String {
     format!("{} ms", lag.as_millis())
 }
 
+/// Returns the role and the state of `member` as the node of `status` last heard of them.
+fn describe_report(status: &NodeStatus, member: &MemberStatus) -> (&'static str, String) {
+    let observer = &status.node_id;
+    match member.report_age_ms {
+        _ if is_index_node(status) => {
+            let url = &member.url;
+            (
+                "-",
+                format!("unknown ({url} would get the API key in plain text)"),
+            )
+        }
+        Some(..=MAX_REPORT_AGE_MS) => {
+            let is_leader = status.leader_id.as_ref() == Some(&member.node_id);
+            let readiness = describe_readiness(member.is_ready && member.is_voter);
+            let state = format!("{readiness} (reported by {observer})");
+            (describe_role(is_leader, member.is_voter), state)
+        }
+        _ => (
+            "-",
+            format!("unreachable ({observer} has no recent report)"),
+        ),
+    }
+}
+
 fn get_role(status: &NodeStatus) -> &'static str {
-    if status.leader_id.as_ref() == Some(&status.node_id) {
+    let is_leader = status.leader_id.as_ref() == Some(&status.node_id);
+    describe_role(is_leader, status.is_voter)
+}
+
+fn describe_role(is_leader: bool, is_voter: bool) -> &'static str {
+    if is_leader {
         "leader"
-    } else if status.is_voter {
+    } else if is_voter {
         "follower"
     } else {
         "recovering"

@@ -1,7 +1,12 @@
-//! Commands and index nodes while another cluster answers at a member's URL, or name lookups are slow.
+//! Commands and index nodes while another cluster answers at a member's URL, name lookups are slow, or a
+//! proxy has TLS.
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
 
 use crate::harness::*;
 
@@ -136,4 +141,66 @@ async fn data_commands_refuse_urls_of_two_clusters() {
     ] {
         expect_failure(&mut create_data_command(arguments), "different clusters");
     }
+}
+
+/// Returns the URL of a TLS proxy for the local `port`, and writes its certificate to `path`.
+async fn start_tls_proxy(port: u16, path: &Path) -> String {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(path, identity.cert.pem()).unwrap();
+    #[expect(deprecated, reason = "the server uses the same provider")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![identity.cert.der().clone()],
+            identity.signing_key.into(),
+        );
+    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let handshake = acceptor.accept(client);
+            tokio::spawn(async move {
+                let mut node = TcpStream::connect(("127.0.0.1", port)).await?;
+                tokio::io::copy_bidirectional(&mut handshake.await?, &mut node).await
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn status_behind_a_tls_proxy_shows_the_reports_of_plaintext_members() {
+    const ADMIN_KEY: &str = "admin-key-for-the-tests";
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(3);
+    let mut command = create_command(&format!("cluster up --replicas 3 --base-port {port}"));
+    command.envs([
+        ("TIDEGATE_ADMIN_KEY", ADMIN_KEY),
+        ("TIDEGATE_CLUSTER_SECRET", "cluster-secret-for-the-tests"),
+    ]);
+    let (_cluster, nodes) = start_cluster(&mut command, &directory.path().join("cluster"));
+    let url = start_tls_proxy(port, &directory.path().join("cert.pem")).await;
+    let mut status = create_command(&format!("status --url {url} --tls-ca cert.pem"));
+    status
+        .current_dir(&directory)
+        .env("TIDEGATE_API_KEY", ADMIN_KEY);
+    let mut read_row = || {
+        let table = String::from_utf8(status.output().unwrap().stdout).unwrap();
+        table
+            .lines()
+            .find(|line| line.starts_with("r2"))
+            .map(str::to_owned)
+    };
+    wait_until(|| read_row().is_some_and(|row| row.ends_with("  ready (reported by r0)")));
+    kill_node(&nodes[2]);
+    // On a busy machine, r0 can exceed the timeout of the command.
+    wait_until(|| {
+        let row = read_row().unwrap_or_default();
+        assert!(!row.contains("ready"), "{row}");
+        row.ends_with("unreachable (r0 has no recent report)")
+    });
 }
