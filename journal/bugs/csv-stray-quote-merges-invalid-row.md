@@ -12,6 +12,6 @@ a numbered id passed the script, but [refused valid files](csv-citations-refused
 must be exported with quoting.
 
 **Fix.** The evidence is now the whole file. It is refused if each of its multiline records has a line that is a valid row with another
-id. A writer that quotes soon produces a multiline record without one. [Commas](csv-stray-quote-merges-short-row.md) are exempt.
+id. A writer that quotes soon produces a multiline record without one. [Commas](csv-stray-quote-merges-short-row.md) were exempt at first.
 
 **Test.** `valid_row_that_stray_quotes_merge_with_an_invalid_one_is_refused` failed before the fix. The tester's script sees the refusal.

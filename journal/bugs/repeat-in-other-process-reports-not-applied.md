@@ -24,6 +24,8 @@ node must tell a caller without a valid key nothing about stored writes. So it r
 which was tried and is the bug linked above. Only the application knows that it repeats a write, so
 docs/reference/clients.md tells it to keep the outcome open.
 
+The time in X does not help either. It is the same in A and B, because an application may store an id long before its first attempt, as in an outbox.
+
 **Test.** `test_repeat_of_a_generated_id_is_recognized_without_process_state` failed before the fix. The tester's
 script passes.
 

@@ -48,7 +48,7 @@ These were rejected by argument, and not built.
 
 ## Limits
 
-- A delay before the node's machine is invisible: a proxy, or retransmissions to a frozen virtual machine. So is a delay under about 200 ms.
+- A delay before the node's machine is invisible: a proxy, [the sender's own queue](../../bugs/sender-queue-restores-row.md), or retransmissions to a frozen virtual machine. So is a delay under about 200 ms.
 - A staged write and a delete by filter conflict with every row of their collection.
 - An age shows no delay in transit, and a leader of 0.3.0 checks no position.
 - A leader refuses every write that arrived before its process started, or whose position is on a clock that it has never read.

@@ -1,9 +1,9 @@
 //! CSV with a header line. The file is read twice, first for the types of its columns.
 //!
 //! Two stray quotes would turn several rows into one cell, so a file is refused if a quoted cell
-//! spans lines that are complete rows with vectors of the same dimension. Unless the delimiter is a
-//! comma or the header is quoted, it is also refused if each of its multiline rows contains a line
-//! that is a row with another id.
+//! spans lines that are complete rows with vectors of the same dimension. Unless the header is
+//! quoted, it is also refused if each of its multiline rows contains a line that is a row with
+//! another id.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashSet};
@@ -166,7 +166,7 @@ impl CsvSource {
     }
 
     /// Returns the other ids in the lines of the multiline `record` that are rows if its quotes are
-    /// ignored. Ordinary text has such lines if the delimiter is a comma.
+    /// ignored.
     fn find_hidden_ids(&self, record: &ByteRecord) -> Vec<String> {
         let Self {
             names,
@@ -174,9 +174,6 @@ impl CsvSource {
             delimiter,
             ..
         } = self;
-        if *delimiter == b',' {
-            return Vec::new();
-        }
         let parse_id = |record: &_| {
             let row = convert_untyped_record(record, names, args, TextType::String);
             row.ok().map(|row| row.id)

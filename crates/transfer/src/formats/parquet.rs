@@ -165,7 +165,7 @@ impl ParquetSource {
             && let Some(name) = pandas.iter_column_names().find(is_lost)
         {
             bail!(
-                "it lacks the column {} of its data frame, whose value may be the name of a directory; write it with partitioning_flavor=\"hive\", or name the files to import them without that column",
+                "it lacks the column {} of its data frame, whose value may be the name of a directory; write it with partitioning_flavor=\"hive\", or name the files of one directory at a time to import them without that column",
                 quote(name)
             );
         }

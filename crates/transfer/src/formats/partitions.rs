@@ -27,7 +27,8 @@ pub(crate) struct InputFile {
     pub path: PathBuf,
     pub(super) format: Format,
     pub(super) partitions: Vec<Partition>,
-    /// Whether a directory between the file and the one that the command names is no partition.
+    /// Whether a directory above the file is no partition, although it is below one that the command
+    /// names or separates the command's Parquet files.
     pub(super) has_unnamed_directory: bool,
     pub(super) csv_table: Rc<CsvTable>,
 }
@@ -90,10 +91,8 @@ pub(crate) fn list_input_files(
                     .with_context(|| format!("cannot read {}", path.display()))?,
                 _ => Vec::new(),
             };
-            let mut directories = path.strip_prefix(input_path)?.iter().rev().skip(1);
             files.push(InputFile {
-                has_unnamed_directory: directories
-                    .any(|name| !name.as_encoded_bytes().contains(&b'=')),
+                has_unnamed_directory: has_unnamed_directory(path.strip_prefix(input_path)?),
                 path,
                 format,
                 partitions,
@@ -101,6 +100,7 @@ pub(crate) fn list_input_files(
             });
         }
     }
+    mark_unnamed_directories(&mut files)?;
     let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
     check_table_formats(parquet_files.clone().map(|file| &*file.path))?;
     check_range_indexes(parquet_files)?;
@@ -120,6 +120,33 @@ pub(crate) fn list_input_files(
         partition.text_type = column_types[&partition.name];
     }
     Ok(files)
+}
+
+/// Returns whether a directory in the relative `path` of a file has no `=` in its name.
+fn has_unnamed_directory(path: &Path) -> bool {
+    let mut directories = path.iter().rev().skip(1);
+    directories.any(|name| !name.as_encoded_bytes().contains(&b'='))
+}
+
+/// Counts the directories below the common ancestor of the Parquet `files`, because a shell expands
+/// `data/*` to the partitions of `data`.
+fn mark_unnamed_directories(files: &mut [InputFile]) -> Result<()> {
+    let files = Vec::from_iter(
+        files
+            .iter_mut()
+            .filter(|file| file.format == Format::Parquet),
+    );
+    let paths = files
+        .iter()
+        .map(|file| resolve_parent_components(&file.path));
+    let paths = paths.collect::<Result<Vec<_>>>()?;
+    let mut ancestors = paths.iter().take(1).flat_map(|path| path.ancestors());
+    if let Some(root) = ancestors.find(|root| paths.iter().all(|path| path.starts_with(root))) {
+        for (file, path) in files.into_iter().zip(&paths) {
+            file.has_unnamed_directory |= has_unnamed_directory(path.strip_prefix(root)?);
+        }
+    }
+    Ok(())
 }
 
 /// Returns an absolute path without `..`. Links after the last `..` keep their names.

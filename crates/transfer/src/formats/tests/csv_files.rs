@@ -228,7 +228,7 @@ fn spaces_in_column_names_do_not_change_text() {
 fn multiline_text_with_delimiters_is_accepted() {
     for note in [
         "Hi Ann,\nthanks, Bob",
-        "Hi, Ann\n3,000 USD",
+        "Hi, Ann\nabout 3,000 USD",
         "see [1], [2], [3]\na, b",
         "see [1], [2], [3], and\nalso [4], [5], [6], too",
         "a, b = [], []\nc, d = [], []\n",
@@ -359,5 +359,32 @@ fn column_in_the_notation_of_a_locale_or_of_postgresql_is_refused() {
     ] {
         let rows = describe_rows(read_column(cells, &[]));
         assert_eq!(rows[0], format!(r#"a {{"x":"{}"}}"#, cells[0]));
+    }
+}
+
+#[test]
+fn comma_separated_line_with_another_id_needs_evidence_of_quoting() {
+    for (id, note) in [
+        ("2", "Save fails\n3,monitor 27"),
+        ("01J9ZK3M7Q", "Save fails,\n01J9ZK3N2T,monitor 27"),
+        ("2", "Hi, Ann\n3,000 USD"),
+    ] {
+        let read_row = |header: &str, vector: &str| {
+            read_bytes(
+                "rows.csv",
+                format!("{header}\n{id},\"{note}\",{vector}"),
+                &[],
+            )
+        };
+        let error = read_row("id,note,vector", "[1 3]").unwrap_err();
+        assert!(error.to_string().contains("names quoted"), "{error}");
+        let expected = [format!("{id} {}", serde_json::json!({"note": note}))];
+        assert_eq!(
+            describe_rows(read_row("\"id\",note,vector", "[1 3]")),
+            expected
+        );
+        for vector in ["\"[1, 3]\"", "\"[1\n 3]\""] {
+            assert_eq!(describe_rows(read_row("id,note,vector", vector)), expected);
+        }
     }
 }

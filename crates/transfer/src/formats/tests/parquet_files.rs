@@ -501,6 +501,24 @@ fn partition_directory_without_a_column_name_is_refused() {
 }
 
 #[test]
+fn partition_directories_that_a_shell_has_expanded_are_refused() {
+    let directory = TempDir::new().unwrap();
+    let columns = ["id", "vector", "tenant"].map(|name| json!({"field_name": name}));
+    let bytes = encode_data_frame(Some([1, 2]), &json!({"columns": columns}));
+    let [first, second, other] = ["acme/0.parquet", "acme/1.parquet", "beta/0.parquet"]
+        .map(|name| directory.path().join(name));
+    for path in [&first, &second, &other] {
+        write_file(path, bytes.clone());
+    }
+    let directories = ["acme", "beta"].map(|name| directory.path().join(name));
+    for paths in [directories, [first.clone(), other]] {
+        let message = format!("{:#}", read_files(&paths, &[]).unwrap_err());
+        assert!(message.contains("\"tenant\""), "{message}");
+    }
+    assert_eq!(read_files(&[first, second], &[]).unwrap().len(), 4);
+}
+
+#[test]
 fn partition_value_null_is_absent_only_in_the_files_of_duckdb() {
     for (writer_name, expected) in [
         ("DuckDB version v1.4.0", [r#"1 {"priority":2}"#, "1 {}"]),
