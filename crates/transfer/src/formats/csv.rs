@@ -115,6 +115,10 @@ impl CsvSource {
         )
     }
 
+    pub fn has_column(&self, name: &str) -> bool {
+        self.names.iter().any(|other| other == name)
+    }
+
     /// Trims the cells if the header has a space after each delimiter.
     fn remove_padding(&self, record: &mut ByteRecord) -> Result<()> {
         let Self {
@@ -350,12 +354,28 @@ fn split_cells<'a>(
     record.iter().zip(names).map(decode_cell).collect()
 }
 
+/// Returns whether `list` has no decimal point, and a comma between digits that separates no
+/// components: other commas are followed by a space, or the digits after it start with a zero.
+fn may_have_decimal_commas(list: &str) -> bool {
+    let windows = || list.as_bytes().windows(3);
+    !list.contains('.')
+        && (windows().any(|bytes| matches!(bytes, [b',', b'0', b'0'..=b'9']))
+            || (list.contains(", ")
+                && windows().any(|bytes| matches!(bytes, [b'0'..=b'9', b',', b'0'..=b'9']))))
+}
+
 /// Reads a list as JSON, Python, NumPy or PostgreSQL prints it.
 fn parse_vector(field: &str, cell: &str) -> tidegate_core::Result<Vec<f32>> {
     let list = cell
         .trim()
         .strip_prefix(['[', '{', '('])
         .and_then(|rest| rest.strip_suffix([']', '}', ')']));
+    if list.is_some_and(may_have_decimal_commas) {
+        return Err(Error::invalid_argument(format!(
+            "{field} seems to have decimal commas; write numbers like [0.6, 0.8], got {}",
+            quote(cell)
+        )));
+    }
     let components = list.and_then(|list| {
         let parse_number = |text: &str| text.trim().parse().ok();
         if list.contains(',') {

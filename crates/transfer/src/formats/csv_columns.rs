@@ -48,7 +48,7 @@ enum Notation {
 impl Notation {
     fn from_cell(cell: &str) -> Option<Self> {
         static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
-            let pattern = r"(?x)^[-+]?(
+            let pattern = r"(?x)^[-+\u2212]?(
                 [0-9]*([.'\s][0-9]{3})*,[0-9]+([eE][-+]?[0-9]+)?
                 | [0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?
             )$";
@@ -84,6 +84,8 @@ pub(super) struct ColumnProfile {
     /// The location and text of the first cell that is neither a number nor digits like `007`.
     first_text: Option<(String, String)>,
     whole_number_count: u64,
+    /// The cells in which a spreadsheet shows an error such as `#NV`, or `-` for no number.
+    placeholder_count: u64,
     has_missing_marker: bool,
     /// The location of the first `\N`.
     first_database_null: Option<String>,
@@ -106,6 +108,7 @@ impl ColumnProfile {
             self.notation_counts[notation as usize] += 1;
         }
         self.cell_count += 1;
+        self.placeholder_count += u64::from(cell.trim_ascii() == "-" || cell.starts_with('#'));
         self.whole_number_count += u64::from(is_whole_number(cell));
         if matches!(
             TextType::from_value(cell),
@@ -145,7 +148,7 @@ impl ColumnProfile {
     /// A spreadsheet's numbers can have errors such as `#DIV/0!` among them.
     fn find_notation(&self) -> Option<Notation> {
         let get_count = |notation: Notation| self.notation_counts[notation as usize];
-        if 2 * get_count(Notation::LocalizedNumber) > self.cell_count {
+        if 2 * get_count(Notation::LocalizedNumber) > self.cell_count - self.placeholder_count {
             return Some(Notation::LocalizedNumber);
         }
         [Notation::PostgresBoolean, Notation::PostgresArray]

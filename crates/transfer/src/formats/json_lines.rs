@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use serde::de::IgnoredAny;
 use tidegate_core::Error;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
+use tidegate_filter::json::JsonText;
 use tidegate_proto::Row;
 
 use super::fields::Record;
@@ -132,6 +133,21 @@ impl LineReader {
             }
         }
     }
+}
+
+/// Returns whether the first valid row of the file at `path` has the attribute `name`, or no row is valid.
+pub(super) fn has_attribute(path: &Path, args: &InputArgs, name: &str) -> Result<bool> {
+    let mut lines = LineReader::new(open_text(path)?);
+    while let Some(line) = lines.read_line()? {
+        if let Ok(row) = line.parse(args).and_then(|record| record.into_row(args)) {
+            let mut members = JsonText::new(&row.attributes)
+                .iter_members()
+                .into_iter()
+                .flatten();
+            return Ok(members.any(|(other, _)| other == name));
+        }
+    }
+    Ok(true)
 }
 
 pub(super) struct JsonLinesSource {

@@ -214,9 +214,18 @@ pub(crate) fn open_source(
         "--text-field applies only to CSV files"
     );
     Ok(match format {
-        Format::Jsonl => Box::new(json_lines::JsonLinesSource::open(path, args)?),
+        Format::Jsonl => {
+            file.check_partition_columns(|name| {
+                Ok(name == args.id_field || json_lines::has_attribute(path, args, name)?)
+            })?;
+            Box::new(json_lines::JsonLinesSource::open(path, args)?)
+        }
         Format::Parquet => Box::new(parquet::ParquetSource::open(file, args)?),
-        Format::Csv => Box::new(csv::CsvSource::open(path, &file.csv_table, args)?),
+        Format::Csv => {
+            let source = csv::CsvSource::open(path, &file.csv_table, args)?;
+            file.check_partition_columns(|name| Ok(source.has_column(name)))?;
+            Box::new(source)
+        }
         Format::Npz => Box::new(npz::NpzSource::open(path, args, first_row_number)?),
         Format::Npy => Box::new(npy::NpySource::open(path, args, first_row_number)?),
     })

@@ -3,13 +3,17 @@
 //! The directories right above a file count, whether the command names the file or a directory. A
 //! file from `export` has only those below a directory that the command names. A column gets the
 //! type that pandas recorded, or else that of all its values in the command.
+//!
+//! CSV and JSON Lines files get no such column. They are refused if they lack one whose directories
+//! differ within the command, since a single directory like `date=2024-01-01` may only hold them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Component, Path, PathBuf};
 use std::rc::Rc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use percent_encoding::percent_decode_str;
+use tidegate_core::validation::quote;
 
 use super::Format;
 use super::csv::CsvTable;
@@ -17,6 +21,7 @@ use super::directories::{check_table_formats, list_directory};
 use super::pandas::PandasMetadata;
 use super::parquet::{check_range_indexes, is_written_by_duckdb_before_1_5};
 use super::text_values::TextType;
+use crate::stream::is_sequential_input;
 
 const NULL_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 /// From DuckDB 1.5 on, and for other writers, this name stands for the string.
@@ -31,6 +36,23 @@ pub(crate) struct InputFile {
     /// names or separates the command's Parquet files.
     pub(super) has_unnamed_directory: bool,
     pub(super) csv_table: Rc<CsvTable>,
+}
+
+impl InputFile {
+    /// Refuses a CSV or JSON Lines file unless `has_column` accepts each of its partitions.
+    pub(super) fn check_partition_columns(
+        &self,
+        has_column: impl Fn(&str) -> Result<bool>,
+    ) -> Result<()> {
+        for Partition { name, .. } in &self.partitions {
+            ensure!(
+                has_column(name)?,
+                "it lacks the partition column {}, which is read from directory names only for Parquet; write it into the files, or import one directory at a time to go without it",
+                quote(name)
+            );
+        }
+        Ok(())
+    }
 }
 
 /// The value that one column has in all rows of a file.
@@ -89,6 +111,10 @@ pub(crate) fn list_input_files(
             let partitions = match format {
                 Format::Parquet => parse_partitions(&path, input_path)
                     .with_context(|| format!("cannot read {}", path.display()))?,
+                // A name that cannot be decoded is not from a writer of partitions.
+                Format::Csv | Format::Jsonl if !is_sequential_input(&path) => {
+                    parse_partitions(&path, input_path).unwrap_or_default()
+                }
                 _ => Vec::new(),
             };
             files.push(InputFile {
@@ -101,6 +127,7 @@ pub(crate) fn list_input_files(
         }
     }
     mark_unnamed_directories(&mut files)?;
+    remove_constant_text_partitions(&mut files);
     let parquet_files = files.iter().filter(|file| file.format == Format::Parquet);
     check_table_formats(parquet_files.clone().map(|file| &*file.path))?;
     check_range_indexes(parquet_files)?;
@@ -120,6 +147,21 @@ pub(crate) fn list_input_files(
         partition.text_type = column_types[&partition.name];
     }
     Ok(files)
+}
+
+/// Keeps only those partitions of CSV and JSON Lines `files` that have several values.
+fn remove_constant_text_partitions(files: &mut [InputFile]) {
+    let mut values = HashMap::<_, HashSet<_>>::new();
+    for Partition { name, text, .. } in files.iter().flat_map(|file| &file.partitions) {
+        values.entry(name.clone()).or_default().insert(text.clone());
+    }
+    for file in files
+        .iter_mut()
+        .filter(|file| file.format != Format::Parquet)
+    {
+        file.partitions
+            .retain(|partition| values[&partition.name].len() > 1);
+    }
 }
 
 /// Returns whether a directory in the relative `path` of a file has no `=` in its name.

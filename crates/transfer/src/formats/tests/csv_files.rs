@@ -388,3 +388,58 @@ fn comma_separated_line_with_another_id_needs_evidence_of_quoting() {
         }
     }
 }
+
+#[test]
+fn vector_with_decimal_commas_is_invalid() {
+    let read_vector = |cell: &str| {
+        let mut rows = read_bytes("rows.csv", format!("id;vector\na;{cell}"), &[]).unwrap();
+        rows.remove(0).map(|row| row.vector)
+    };
+    for cell in ["[0,5, -0,25]", "[0,5,-0,025]", "{1, 0,5}"] {
+        let message = read_vector(cell).unwrap_err();
+        assert!(message.contains("decimal commas"), "{cell}: {message}");
+    }
+    for cell in ["[0,5,10]", "[0, 5, 10]", "[0,5.0, 10]", "[0 5 10]"] {
+        assert_eq!(read_vector(cell), Ok(vec![0.0, 5.0, 10.0]), "{cell}");
+    }
+}
+
+#[test]
+fn decimal_commas_beside_placeholders_or_after_a_unicode_minus_are_refused() {
+    for cells in ["−0,5 −1,5 0,5", "0,5 - -", "0,5 #NV #NV 1,5"] {
+        let rows = String::from_iter(cells.split(' ').map(|cell| format!("a;[1];{cell}\n")));
+        let error = read_bytes("rows.csv", format!("id;vector;x\n{rows}"), &[]).unwrap_err();
+        assert!(format!("{error:#}").contains("with a comma"), "{error:#}");
+    }
+}
+
+#[test]
+fn text_files_that_lack_their_partition_column_are_refused() {
+    for (name, incomplete, complete) in [
+        ("0.csv", "id,vector\n1,[1]", "id,vector,tenant\n1,[1],a"),
+        (
+            "0.jsonl",
+            r#"{"id":1,"vector":[1]}"#,
+            r#"{"id":1,"vector":[1],"attributes":{"tenant":"a"}}"#,
+        ),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let paths = ["day=1/tenant=a", "day=1/tenant=b"].map(|partition| {
+            fs::create_dir_all(directory.path().join(partition)).unwrap();
+            directory.path().join(partition).join(name)
+        });
+        paths
+            .iter()
+            .for_each(|path| fs::write(path, incomplete).unwrap());
+        let error = read_files(&paths, &[]).unwrap_err();
+        assert!(error.to_string().contains("\"tenant\""), "{error}");
+        assert_eq!(describe_rows(read_file(&paths[0], &[])), ["1 {}"]);
+        paths
+            .iter()
+            .for_each(|path| fs::write(path, complete).unwrap());
+        assert_eq!(
+            describe_rows(read_files(&paths, &[])),
+            [r#"1 {"tenant":"a"}"#; 2]
+        );
+    }
+}
