@@ -89,11 +89,13 @@ fn main() -> ExitCode {
         Command::Size(args) => tidegate_sizing::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Check(args) => tidegate_check::run(*args),
     };
-    result.unwrap_or_else(|error| {
+    let exit_code = result.unwrap_or_else(|error| {
         // `eprintln!` would abort if standard error is a closed pipe.
         writeln!(io::stderr(), "error: {error:#}").ok();
         ExitCode::FAILURE
-    })
+    });
+    tidegate_transfer::exit_if_interrupted();
+    exit_code
 }
 
 /// Runs `command` on a single-threaded runtime.

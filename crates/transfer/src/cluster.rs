@@ -11,13 +11,13 @@ use tidegate_proto::{
     WriteOperation, WriteResponse,
 };
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use uuid::Uuid;
 
 use crate::connect_to_cluster;
 use crate::pending_writes::PendingWrites;
 use crate::progress::print_message;
+use crate::signals::handle_signals;
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
@@ -25,7 +25,6 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_INTERVAL_MS: u32 = 100;
 /// This many rows of the largest size fit in one response.
 pub(crate) const IDS_PER_REQUEST: usize = 3000;
-const INTERRUPT_EXIT_CODE: i32 = 130;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ClusterArgs {
@@ -65,48 +64,27 @@ impl Cluster {
         })
     }
 
-    /// Makes SIGINT and SIGTERM fail [`run_until_interrupt`](Self::run_until_interrupt), so that
-    /// the command cleans up. A repeated signal ends the process.
+    /// Makes a signal fail [`run_until_interrupt`](Self::run_until_interrupt), so that the command
+    /// cleans up and returns.
     pub fn catch_interrupts(&self) -> Result<()> {
-        let _context = self.runtime.enter();
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-            let (mut signals, interrupt) = (signal(kind)?, Arc::clone(&self.interrupt));
-            self.runtime.spawn(async move {
-                signals.recv().await;
-                interrupt.notify_one();
-                signals.recv().await;
-                std::process::exit(INTERRUPT_EXIT_CODE);
-            });
-        }
-        Ok(())
+        let interrupt = Arc::clone(&self.interrupt);
+        Ok(handle_signals(&self.runtime, async move {
+            interrupt.notify_one();
+            std::future::pending().await
+        })?)
     }
 
-    /// Delays the default action of SIGINT and SIGTERM until `writes` have ended. A further SIGINT
-    /// ends the wait. A further SIGTERM does not, because `timeout` sends that signal twice.
+    /// Makes a signal end the process once `writes` have ended, even if the command's input blocks.
     pub fn exit_after_interrupt(&self, writes: PendingWrites) -> Result<()> {
-        let _context = self.runtime.enter();
-        let mut interrupts = signal(SignalKind::interrupt())?;
-        let mut terminations = signal(SignalKind::terminate())?;
-        self.runtime.spawn(async move {
-            let kind = tokio::select! {
-                _ = interrupts.recv() => SignalKind::interrupt(),
-                _ = terminations.recv() => SignalKind::terminate(),
-            };
-            let announce = async {
-                print_message(format_args!(
-                    "waiting for the pending batches; Ctrl-C abandons them"
-                ));
-            };
-            tokio::select! {
-                (warning, ()) = async { tokio::join!(biased; writes.close(), announce) } => {
-                    print_message(format_args!("interrupted by a signal{warning}"));
-                }
-                _ = interrupts.recv() => {}
-            }
-            // A shell continues its script unless the command dies of the signal.
-            signal_hook::low_level::emulate_default_handler(kind.as_raw_value())
-        });
-        Ok(())
+        let announce = async {
+            print_message(format_args!(
+                "waiting for the pending batches; Ctrl-C abandons them"
+            ));
+        };
+        Ok(handle_signals(&self.runtime, async move {
+            let (warning, ()) = tokio::join!(biased; writes.close(), announce);
+            print_message(format_args!("interrupted by a signal{warning}"));
+        })?)
     }
 
     pub fn run_until_interrupt<T>(&self, future: impl Future<Output = T>) -> Result<T> {

@@ -5,6 +5,8 @@ mod interleaving;
 mod proxy;
 mod restore;
 mod round_trip;
+#[cfg(target_os = "linux")]
+mod signals;
 mod skipped_rows;
 mod streams;
 

@@ -1,6 +1,7 @@
 //! Standard streams and named pipes in place of files.
 
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -185,7 +186,10 @@ fn restore_from_a_stalled_stream_sends_keepalives_and_handles_a_signal() {
         wait_until(|| count_indexed_collections(&target.url) == 2);
         if is_interrupted {
             kill_process(Pid::from_child(&restore), Signal::TERM).unwrap();
-            assert_failure(&restore.wait_with_output().unwrap(), "interrupted");
+            let output = restore.wait_with_output().unwrap();
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(message.contains("interrupted"), "{message}");
+            assert_eq!(output.status.signal(), Some(Signal::TERM.as_raw()));
             wait_until(|| count_indexed_collections(&target.url) == 0);
         } else {
             input.write_all(second_half).unwrap();
