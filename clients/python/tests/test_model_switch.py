@@ -5,6 +5,7 @@ import hashlib
 import random
 import re
 import threading
+import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -142,3 +143,17 @@ def test_a_save_does_not_commit_after_one_that_began_later(client: Client) -> No
     with pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
         guide["save_note"](session, "a", {"text": "first"})
     assert session.get(guide["NEW"], ["a"]).rows[0].attributes["text"] == "second"
+
+
+def test_saves_with_integer_and_uuid_ids_reach_the_new_collection(client: Client) -> None:
+    session = LongTimeoutSession(client)
+    embed = functools.partial(embed_texts, 16)
+    guide: dict[str, Any] = dict.fromkeys(["embed_v1", "embed_v2"], embed)
+    code = "\n".join(re.findall(r"(?s)```python\n(.*?)```", GUIDE_PATH.read_text()))
+    exec(code.replace('"notes', '"typed-notes'), guide)
+    session.create_collection(guide["OLD"], 16)
+    guide["prepare_switch"](session, 16)
+    for id in [7, uuid.UUID(int=7)]:
+        for texts in [["first"], ["second"], []]:
+            guide["save_note"](session, id, {"text": texts[0]} if texts else None)
+            assert [row.attributes["text"] for row in session.get(guide["NEW"], [id]).rows] == texts
