@@ -11,3 +11,5 @@ This costs a clock read for each socket read, and an `ioctl` for some that fill 
 
 **Test.** `the_start_advances_once_the_waiting_bytes_have_been_read` covers the rule. The tester's script, which depends on timing, failed in 20 of 20 runs before the fix and in none after it.
 Neither was run with TLS.
+
+**Replaced.** That fix [failed with TLS](tls-pipelined-write-restores-row.md). The node now closes such a connection.

@@ -173,7 +173,7 @@ impl MultiplexStream {
             Poll::Ready(Ok(Some(Payload {
                 received_at: Some(time),
                 ..
-            }))) => *time = self.backlog.record_data(|| *time),
+            }))) => *time = self.backlog.record_data(*time),
             Poll::Pending if !self.reader.has_partial_message() => {
                 self.backlog.record_pending_read();
             }

@@ -181,7 +181,7 @@ impl Call {
     async fn read_payload(&mut self) -> HttpResult<Payload> {
         let read = async {
             let mut payload = Payload::default();
-            let backlog_start = self.backlog_start.map(|start| start.0);
+            let backlog_start = self.backlog_start.map(|start| start.time);
             payload.received_at =
                 backlog_start.or_else(|| Some(tidegate_log::host::read_boot_time()));
             loop {

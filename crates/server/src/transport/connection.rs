@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::header::AUTHORIZATION;
-use axum::http::{Request, Version};
+use axum::http::header::{AUTHORIZATION, CONNECTION};
+use axum::http::{HeaderValue, Request, Version};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use http_body::{Body as _, SizeHint};
@@ -20,6 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use rustix::process::{Resource, getrlimit};
 use tidegate_core::Error;
+use tidegate_log::host::read_boot_time;
 use tidegate_log::{NoLogResponder, PEER_PREAMBLE};
 use tidegate_node::ResponseCharge;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -158,11 +159,6 @@ impl Acceptor {
         registration: Registration,
         is_tls: bool,
     ) -> io::Result<()> {
-        let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
-        let socket = BacklogStream {
-            stream: socket,
-            backlog: backlog.clone(),
-        };
         match (&self.tls, is_tls) {
             (Some(tls), true) => {
                 let handshake = tls.borrow().accept(socket);
@@ -171,20 +167,24 @@ impl Acceptor {
                 let stream = timeout(IDLE_TIMEOUT, handshake)
                     .await?
                     .ok_or(io::ErrorKind::ConnectionAborted)??;
-                self.serve_http(stream, address, registration, backlog, None)
-                    .await
+                self.serve_http(stream, address, registration, None).await
             }
             (Some(_), false) => {
                 let error = Error::invalid_argument("this node requires TLS: use an https:// URL");
-                self.serve_http(socket, address, registration, backlog, Some(error))
+                self.serve_http(socket, address, registration, Some(error))
                     .await
             }
             (None, true) => Err(io::Error::other("the client started TLS, which is off")),
-            (None, false) => {
-                self.serve_http(socket, address, registration, backlog, None)
-                    .await
-            }
+            (None, false) => self.serve_http(socket, address, registration, None).await,
         }
+    }
+
+    /// Returns whether a stall of the node has ended after `time` on the boot clock, or has not ended.
+    fn has_stalled_since(&self, time: Duration) -> bool {
+        self.router.get_service().is_some_and(|service| {
+            let clock = service.node.get_arrival_clock();
+            clock.find_stall_start(time, read_boot_time()).is_some()
+        })
     }
 
     /// Serves HTTP/1.1 or HTTP/2 on `stream`. With a `refusal`, every request gets that error.
@@ -193,7 +193,6 @@ impl Acceptor {
         stream: S,
         address: SocketAddr,
         registration: Registration,
-        backlog: Arc<parking_lot::Mutex<Backlog>>,
         refusal: Option<Error>,
     ) -> io::Result<()>
     where
@@ -212,6 +211,11 @@ impl Acceptor {
                 .err()
                 .map(encode_error)
         };
+        let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
+        let stream = BacklogStream {
+            stream,
+            backlog: backlog.clone(),
+        };
         let stream =
             SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
         let handler = service_fn(|mut request: Request<Incoming>| {
@@ -220,9 +224,17 @@ impl Acceptor {
             }
             // An HTTP/2 connection may carry ordinary requests beside a bulk one.
             let is_sequential = request.version() < Version::HTTP_2;
-            if is_sequential && let Some(start) = backlog.lock().get_start() {
+            let backlog_start = is_sequential.then(|| backlog.lock().get_start()).flatten();
+            if let Some(start) = backlog_start {
                 request.extensions_mut().insert(start);
             }
+            let must_close = backlog_start.map(|start| {
+                let (backlog, acceptor) = (backlog.clone(), self.clone());
+                move || {
+                    backlog.lock().may_have_filled_window(start)
+                        && acceptor.has_stalled_since(start.time)
+                }
+            });
             let select_thread = move |size: SizeHint| {
                 if is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64 {
                     set_bulk_connection(true);
@@ -250,7 +262,11 @@ impl Acceptor {
                 select_thread(body.size_hint());
                 ChargedBody::new(body, frames)
             };
-            account.wrap_future(response.map(move |response| {
+            account.wrap_future(response.map(move |mut response| {
+                if must_close.is_some_and(|must_close| must_close()) {
+                    let close = HeaderValue::from_static("close");
+                    response.headers_mut().insert(CONNECTION, close);
+                }
                 log_refusal(&response, is_grpc, address);
                 Ok::<_, Infallible>(response.map(charge_body))
             }))

@@ -26,12 +26,6 @@ impl MigratingSocket {
         }
     }
 
-    /// Returns the size of the input that the kernel holds, or `u64::MAX` if that is unknown.
-    pub(super) fn count_unread_bytes(&self) -> u64 {
-        let count = self.stream.as_ref().map(rustix::io::ioctl_fionread);
-        count.and_then(Result::ok).unwrap_or(u64::MAX)
-    }
-
     fn get_local_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         let thread_index = get_current_thread_index();
         if self.thread_index != thread_index
