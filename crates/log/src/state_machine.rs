@@ -53,7 +53,7 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 pub(crate) struct AppliedState {
     cluster_id: Option<u64>,
     pub(crate) last_applied: Option<LogId>,
-    membership: StoredMembership,
+    pub(crate) membership: StoredMembership,
     pub(crate) epoch_starts: Vec<EpochStart>,
     /// The term of `last_applied` within its epoch, or 0 below cluster version 4.
     #[serde(skip)]
@@ -456,6 +456,7 @@ impl Applier {
                 self.context.pacer.record_applied(started_at, &batch);
                 // Stored results outlast a repair of the rows, and no checksum covers them.
                 writer.set_divergent(self.context.checksums.is_divergent());
+                writer.set_sole_member(state.membership.nodes().count() == 1);
                 let mut changes = ChangedKeys::with_capacity(commands.len());
                 let mut results =
                     writer.apply_commands(timestamp, &commands, |command, collection| {
@@ -666,6 +667,7 @@ impl RaftStateMachine<Types> for StateMachine {
             }
             if let Some(delay) = delay {
                 tokio::time::sleep(delay).await;
+                continue;
             }
             if let Some(mut inner) = applier.inner.try_lock()
                 && inner

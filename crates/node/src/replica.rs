@@ -19,7 +19,7 @@ use crate::divergence::move_log_and_rows;
 use crate::gate::GateSource;
 use crate::reads::VersionTimestamp;
 use crate::repair::Repairs;
-use crate::space::DiskUsage;
+use crate::space::{DiskUsage, measure_memory};
 
 /// Lag is measured against a confirmation of at most this age, which includes the newest one.
 const CONFIRMATION_AGE: Duration = Duration::from_millis(700);
@@ -49,6 +49,8 @@ impl Replica {
         let required_version = RequiredVersion::open(directory)?;
         // A start writes files too. The monitor repeats a failed attempt.
         let _ = DiskUsage::measure(directory).update_reserve(directory);
+        // An interrupted state transfer and the log are applied before the monitor runs.
+        tidegate_store::disk::set_cache_bytes(measure_memory(None).get_free_bytes());
         let (store, writer) = open_store(config, progress)?;
         check_log_exists(config, &store, &required_version)?;
         store.set_counting_start(counting_start);
@@ -143,7 +145,7 @@ fn check_log_exists(
 }
 
 /// Opens the row store. If it is corrupt and other replicas hold the data, the node sets its files
-/// aside and rejoins as if its disk were empty.
+/// aside and rejoins as if its disk were empty. Otherwise a damaged record becomes a load mismatch.
 fn open_store(
     config: &NodeConfig,
     progress: &LoadProgress,
@@ -155,22 +157,24 @@ fn open_store(
         checkpoint_interval_bytes: default_interval_bytes
             .min(config.build_log_config().retention_bytes / 2),
     };
-    let opened = Store::open_verified(
-        &rows_directory,
-        options,
-        progress,
-        ReplicatedLog::verify_checkpoint_rows,
-    );
-    let opened = opened.and_then(|(store, mut writer)| {
+    let verify_rows = ReplicatedLog::verify_checkpoint_rows;
+    let finish_transfer = |(store, mut writer)| {
         ReplicatedLog::finish_transfer(&config.build_log_config(), &mut writer)?;
         Ok((store, writer))
-    });
-    match opened {
-        Err(error) if error.is_corruption() && config.has_peer_seeds() && !is_sole_copy(&config.build_log_config().directory)? => {
-            let quarantine = config.data_directory.join(format!("corrupt-{:08x}", rand::random::<u32>()));
-            tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
-            move_log_and_rows(config, &quarantine)?;
-            Store::open(&rows_directory, options)
+    };
+    let opened = Store::open_verified(&rows_directory, options, progress, verify_rows);
+    match opened.and_then(finish_transfer) {
+        Err(error) if error.is_corruption() => {
+            if config.has_peer_seeds() && !is_sole_copy(&config.build_log_config().directory)? {
+                let name = format!("corrupt-{:08x}", rand::random::<u32>());
+                let quarantine = config.data_directory.join(name);
+                tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
+                move_log_and_rows(config, &quarantine)?;
+                Store::open(&rows_directory, options)
+            } else {
+                Store::open_with_placeholders(&rows_directory, options, progress, verify_rows)
+                    .and_then(finish_transfer)
+            }
         }
         result => result,
     }

@@ -5,40 +5,31 @@
 //!    the damaged vector or long strings. The content checksum, which is in memory, proves the result.
 //! 3. The table reads the row from the heap again, and the next checkpoint writes it elsewhere.
 //!
-//! A reader that cannot fail waits for steps 2 and 3, for as long as no peer answers. If the damaged
-//! content exists nowhere, it [restarts the process](crate::request_restart):
+//! A reader that cannot fail waits for steps 2 and 3, or else for a write that replaces or deletes the
+//! row. If the damaged content exists nowhere, it [restarts the process](crate::request_restart):
 //!
 //! | The version | Before the restart | The next start |
 //! |---|---|---|
-//! | has expired in this store too | A checkpoint without it | is an ordinary one |
-//! | is still live, as for an update that replaces it | A marker file | verifies every record, and treats damage like that of any other file |
+//! | has expired in this store | A checkpoint without it | is an ordinary one |
+//! | cannot expire, because the writer waits for it | A marker file | [verifies every record](crate::verification) |
 
 use std::collections::VecDeque;
-use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use tidegate_core::CollectionId;
-use tidegate_core::command::Upsert;
-use tidegate_core::validation::quote;
 use tidegate_filter::elision::restore_long_strings;
 
-use crate::checksum::compute_content_checksum;
 use crate::disk::compute_checksum;
-use crate::file::sync_directory;
-use crate::parallel::map_in_parallel;
-use crate::pins::PinRegistry;
-use crate::state::State;
 use crate::table::Redirection;
-use crate::{Row, Slot, Snapshot, Store, TableView, request_restart};
-
-const MARKER_FILE_NAME: &str = "damaged";
+use crate::verification::write_marker;
+use crate::{Row, Slot, Store, TableView, request_restart};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a reader waits for its store to apply the write that has replaced a version on the peers.
-const EXPIRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A batch or a checkpoint that keeps the applied timestamp for this long waits for the damaged row.
+const WRITER_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The stores of this process. A reader knows only the address of what it reads.
 static STORES: Mutex<Vec<Weak<Store>>> = Mutex::new(Vec::new());
@@ -58,13 +49,28 @@ pub type VersionContent = (Vec<u8>, String);
 /// Fetches the version `row` of a collection from another replica, or else a later version. It may
 /// block, and must read only the row's id, commit timestamp and checksum.
 ///
-/// These error kinds have a meaning: `NotFound` if the row was deleted, `NotConnected` if a later
+/// These error kinds have a meaning: `NotFound` if no peer has the row, `NotConnected` if a later
 /// call may succeed, and `Interrupted` if the node is stopping.
 pub type VersionSource =
     Box<dyn Fn(CollectionId, &Row<'_>) -> io::Result<VersionContent> + Send + Sync>;
 
 /// What [`Store::start_scrubbing`] sets.
 pub(crate) type RepairHandle = OnceLock<(VersionSource, mpsc::SyncSender<usize>)>;
+
+/// Counts the threads in a section of code.
+#[derive(Default)]
+pub(crate) struct ActivityCounter(Arc<()>);
+
+impl ActivityCounter {
+    /// Counts the caller until it drops the result.
+    pub fn enter(&self) -> Arc<()> {
+        Arc::clone(&self.0)
+    }
+
+    fn is_active(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+}
 
 pub(crate) fn register_store(store: &Arc<Store>) {
     let mut stores = STORES.lock();
@@ -110,49 +116,18 @@ pub(crate) fn recover_bytes(mapped_bytes: &[u8], checksum: u32) -> Vec<u8> {
     request_restart("a row checkpoint file is damaged at a deleted row")
 }
 
-fn write_marker(directory: &Path) -> io::Result<()> {
-    fs::File::create(directory.join(MARKER_FILE_NAME))?;
-    sync_directory(directory)
-}
-
-/// Verifies the records of `state` if the last process in `directory` has stopped at a damaged one.
-pub(crate) fn check_marker(directory: &Path, state: &State) -> io::Result<()> {
-    let path = directory.join(MARKER_FILE_NAME);
-    if path.try_exists()? {
-        verify_records(state)?;
-        fs::remove_file(path)?;
-    }
-    Ok(())
-}
-
-/// Reads every record of `state`, on all cores, and fails if one is damaged.
-pub(crate) fn verify_records(state: &State) -> io::Result<()> {
-    let registry = PinRegistry::new(state.timestamp, state.catalog.clone());
-    verify_snapshot(&Snapshot(registry.pin_latest()))
-}
-
-fn verify_snapshot(snapshot: &Snapshot) -> io::Result<()> {
-    const TASK_SLOT_COUNT: usize = 4096;
-    let tables = snapshot
-        .list_tables()
-        .filter(|table| table.slots.has_files());
-    let tasks = tables.flat_map(|table| {
-        table
-            .iter_slots()
-            .step_by(TASK_SLOT_COUNT)
-            .map(move |slot| (table, slot))
-    });
-    let results = map_in_parallel(tasks.collect(), |(table, first_slot)| {
-        let mut slots = (first_slot.0..).take(TASK_SLOT_COUNT);
-        slots.try_for_each(|slot| table.slots.verify_fields(Slot(slot), table.pin))
-    });
-    results.into_iter().collect()
-}
-
 impl Store {
-    /// Reads every record, on all cores, and fails if one is damaged.
-    pub fn verify_records(&self) -> io::Result<()> {
-        verify_snapshot(&self.pin_latest())
+    /// Returns whether background work waits for a damaged row. Only a write may end that wait.
+    pub fn is_waiting_for_repair(&self) -> bool {
+        self.repair_waiters.is_active()
+    }
+
+    /// Restarts the process, whose next start verifies every record.
+    fn restart_with_marker(&self, cause: io::Error) -> ! {
+        if let Some(Err(error)) = self.get_directory().map(write_marker) {
+            tracing::warn!(%error, "cannot mark the row files as damaged");
+        }
+        request_restart(format!("a row checkpoint file is damaged: {cause}"))
     }
 
     fn has_file_at(&self, address: usize) -> bool {
@@ -164,25 +139,26 @@ impl Store {
 
     /// Returns once no live row has a damaged field at the mapped `address`.
     fn wait_for_repair(&self, address: usize) {
-        let (mut expiry_deadline, mut is_logged) = (None, false);
+        let mut waiter = None;
+        let mut stall_start = (self.get_applied_timestamp(), Instant::now());
         while let Err(error) = self.repair_address(address) {
-            let now = Instant::now();
+            let applied = self.get_applied_timestamp();
+            let is_writing = self.running_batches.is_active() || self.storage.is_locked();
+            if error.kind() != io::ErrorKind::NotFound || !is_writing || applied != stall_start.0 {
+                stall_start = (applied, Instant::now());
+            }
             match error.kind() {
                 io::ErrorKind::NotConnected => {}
-                io::ErrorKind::NotFound
-                    if now < *expiry_deadline.get_or_insert(now + EXPIRY_TIMEOUT) => {}
-                kind => {
-                    if kind != io::ErrorKind::Interrupted
-                        && let Some(Err(error)) = self.get_directory().map(write_marker)
-                    {
-                        tracing::warn!(%error, "cannot mark the row files as damaged");
-                    }
-                    request_restart(format!("a row checkpoint file is damaged: {error}"));
+                io::ErrorKind::NotFound if stall_start.1.elapsed() < WRITER_STALL_TIMEOUT => {}
+                io::ErrorKind::Interrupted => {
+                    request_restart(format!("a row checkpoint file is damaged: {error}"))
                 }
+                _ => self.restart_with_marker(error),
             }
-            if !std::mem::replace(&mut is_logged, true) {
-                tracing::error!(%error, "waiting for the repair of a damaged row");
-            }
+            waiter.get_or_insert_with(|| {
+                tracing::error!(%error, "waiting for the repair of a damaged row, or for its deletion");
+                self.repair_waiters.enter()
+            });
             thread::sleep(RETRY_INTERVAL);
         }
     }
@@ -219,12 +195,16 @@ impl Store {
         Ok(())
     }
 
-    /// Verifies the fields of `slot`, and repairs them if they are damaged.
+    /// Repairs the fields of `slot` if they are damaged. Restarts the process if the row is wrong.
     pub(crate) fn scrub_row(&self, table: TableView<'_>, slot: Slot) -> io::Result<()> {
-        table.slots.verify_fields(slot, table.pin).or_else(|error| {
-            tracing::error!(%error, "scrubbing has found a damaged row");
-            self.repair_row(table, slot)
-        })
+        match table.verify_content(slot) {
+            Ok(true) => Ok(()),
+            Ok(false) => self.restart_with_marker(table.create_mismatch_error(slot)),
+            Err(error) => {
+                tracing::error!(%error, "scrubbing has found a damaged row");
+                self.repair_row(table, slot)
+            }
+        }
     }
 
     /// Replaces the external fields of the visible `slot` by copies from a peer.
@@ -234,8 +214,7 @@ impl Store {
             table.get_row(slot).expect("the slot is visible"),
         );
         let (vector, attributes) = self.restore_content(table, slot, &row).map_err(|error| {
-            let (id, name) = (quote(row.id), quote(&collection.name));
-            let message = format!("cannot repair row {id} of collection {name}: {error}");
+            let message = format!("cannot repair {}: {error}", table.describe_row(slot));
             io::Error::new(error.kind(), message)
         })?;
         let fields = [&vector[..], attributes.as_bytes()];
@@ -272,19 +251,14 @@ impl Store {
             .get()
             .ok_or_else(|| io::Error::other("the store has no peer"))?;
         let (peer_vector, peer_attributes) = source(table.get_collection().id, row)?;
-        let [vector, attributes] = table.slots.read_intact_fields(slot, row);
-        let vector = vector.unwrap_or(peer_vector);
+        let [vector, attributes] = table.slots.read_fields(slot, row);
+        let vector = vector.map_or(peer_vector, Vec::from);
         let attributes = attributes
-            .and_then(|bytes| String::from_utf8(bytes).ok())
+            .ok()
+            .and_then(|bytes| String::from_utf8(bytes.into_owned()).ok())
             .or_else(|| restore_long_strings(row.attributes.get_elided(), &peer_attributes));
         let is_same_content = |attributes: &String| {
-            let checksum = compute_content_checksum(Upsert {
-                id: row.id,
-                vector: &vector,
-                vector_type: row.vector.get_type(),
-                attributes,
-            });
-            checksum == row.content_checksum
+            row.has_content([&vector, attributes.as_bytes()])
                 && vector.len() == row.vector.get_size_bytes()
                 && attributes.len() == row.attributes.get_size_bytes()
         };

@@ -44,6 +44,7 @@ mod state;
 mod store;
 mod table;
 mod vectors;
+mod verification;
 mod write;
 mod writer;
 

@@ -10,11 +10,12 @@ use tidegate_core::Timestamp;
 use tokio::sync::watch;
 
 use crate::checkpoint::{Checkpointer, StorageHandle};
-use crate::damage::{RepairHandle, register_store};
+use crate::damage::{ActivityCounter, RepairHandle, register_store};
 use crate::deduplication::DeduplicationWindow;
 use crate::error::retry_unreadable_blocks;
 use crate::pins::PinRegistry;
 use crate::state::State;
+use crate::verification::DamagePolicy;
 use crate::{ChangeListener, Checkpoint, Snapshot, StoreError, StoreWriter, Subscription};
 
 /// Settings that are local to one replica.
@@ -40,6 +41,9 @@ pub struct Store {
     pub(crate) checkpoint: Arc<ArcSwapOption<Checkpoint>>,
     pub(crate) storage: StorageHandle,
     pub(crate) repair: RepairHandle,
+    pub(crate) repair_waiters: ActivityCounter,
+    /// Active while the writer applies commands or a spool.
+    pub(crate) running_batches: ActivityCounter,
     pub(crate) metadata_sender: watch::Sender<()>,
     pub(crate) total_written_bytes: AtomicU64,
     /// The last timestamp that `total_written_bytes` omits.
@@ -67,6 +71,34 @@ impl Store {
         progress: &crate::LoadProgress,
         verify_rows: impl Fn(&[u8], crate::Checksum) -> std::io::Result<()>,
     ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
+        Self::open_with_policy(
+            directory,
+            options,
+            progress,
+            DamagePolicy::Fail,
+            verify_rows,
+        )
+    }
+
+    /// Like [`open_verified`](Self::open_verified), for the only copy of the rows. If a damaged record
+    /// has stopped the last process, its row gets placeholder content, which changes the store's checksum.
+    pub fn open_with_placeholders(
+        directory: &Path,
+        options: StoreOptions,
+        progress: &crate::LoadProgress,
+        verify_rows: impl Fn(&[u8], crate::Checksum) -> std::io::Result<()>,
+    ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
+        let policy = DamagePolicy::LoadPlaceholder;
+        Self::open_with_policy(directory, options, progress, policy, verify_rows)
+    }
+
+    fn open_with_policy(
+        directory: &Path,
+        options: StoreOptions,
+        progress: &crate::LoadProgress,
+        policy: DamagePolicy,
+        verify_rows: impl Fn(&[u8], crate::Checksum) -> std::io::Result<()>,
+    ) -> Result<(Arc<Self>, StoreWriter), StoreError> {
         let checkpoint = Arc::default();
         let (checkpointer, state) = retry_unreadable_blocks(|| {
             Checkpointer::open(
@@ -74,6 +106,7 @@ impl Store {
                 options,
                 Arc::clone(&checkpoint),
                 progress,
+                policy,
                 &verify_rows,
             )
         })?;
@@ -102,6 +135,8 @@ impl Store {
                 .map(Checkpointer::get_storage_handle)
                 .unwrap_or_default(),
             repair: RepairHandle::new(),
+            repair_waiters: ActivityCounter::default(),
+            running_batches: ActivityCounter::default(),
             metadata_sender: watch::Sender::new(()),
             requests: Arc::clone(&state.requests),
             total_written_bytes: AtomicU64::new(0),

@@ -50,6 +50,12 @@ impl StoreWriter {
         self.state.is_divergent = is_divergent;
     }
 
+    /// Sets whether no peer can repair a damaged row. While `is_sole_member`, a step of a staged write
+    /// that reads one fails, instead of waiting for it.
+    pub fn set_sole_member(&mut self, is_sole_member: bool) {
+        self.state.is_sole_member = is_sole_member;
+    }
+
     /// Applies encoded [`Command`]s in order and returns their results. `on_success` receives each
     /// one whose result is `Ok`, with the name of its collection in place of an alias.
     ///
@@ -65,6 +71,7 @@ impl StoreWriter {
         commands: &[impl AsRef<[u8]>],
         on_success: impl FnMut(&Command<'_>, &str),
     ) -> Vec<Result<CommandOutcome>> {
+        let _batch = self.store.running_batches.enter();
         self.reclaim_memory(commands.is_empty());
         let (results, effects) =
             self.state
@@ -165,7 +172,8 @@ impl StoreWriter {
     }
 
     /// Returns how long to pause before the next batch, if long vectors arrive much faster than a
-    /// checkpoint writes them. Without the pause they would fill the memory.
+    /// checkpoint writes them. Without the pause they would fill the memory. The caller must ask again
+    /// after each pause, and start a checkpoint that is due.
     pub fn take_throttle_delay(&mut self) -> Option<std::time::Duration> {
         self.checkpointer.as_mut()?.take_throttle_delay()
     }

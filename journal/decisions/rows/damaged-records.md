@@ -28,7 +28,7 @@ verified all records and set its log and rows aside. One changed byte sufficed f
 | An update applies to the row, and the peers are faster | The same. With one of three members down, writes stopped. | The peer sends its live version. An update keeps the vector and the other strings, and memory has the old object with the hashes of its long strings, so the node rebuilds the old version and verifies it. |
 | The indexer reads a row that was overwritten while the node was down | The same | The reader waits for the node's own log to expire the row, and for a checkpoint. The node [restarts](../../bugs/damaged-deleted-row-stops-node.md), and that start is an ordinary one. |
 
-The marker remains for an update that needs content which the peers have replaced, and for [a single node](../../bugs/damaged-record-stops-single-node.md). Two ways to avoid every restart were rejected by reading:
+The marker remains for a logged write that needs content which no peer has, also on [a single node](../../bugs/damaged-record-stops-single-node.md). Two ways to avoid every restart were rejected by reading:
 
 - **Return zeros, and mark the node divergent.** It would keep voting. But a read that was admitted earlier, a running backup and a new shard copy do not test that state again, and would pass the zeros on.
 - **Drop the row at the next start, as a load mismatch.** That ends by itself once the row is overwritten, but the change stream would lack the row's delete in its old shard.

@@ -96,11 +96,7 @@ async fn check_recovery(writes: &[Value], expected_restart_count: usize) -> Resu
     }
 
     let node = &mut fixture.cluster.nodes[2];
-    let directory = node.description.data_dir.clone();
-    let path = find_record_file(&directory.join("rows"))?;
-    fs::write(&path, vec![0x55; fs::metadata(&path)?.len() as usize])?;
-    // The indexer then reads every vector.
-    fs::remove_dir_all(directory.join("indexes"))?;
+    destroy_records(&node.description.data_dir)?;
     node.restart()?;
     wait_until("the first failed repair", async || {
         ensure!(node.read_log().contains("waiting for the repair"));
@@ -211,5 +207,143 @@ async fn a_backup_of_a_damaged_record_fails_and_leaves_a_single_node_running() -
     client.write(build_overwrites()).await?;
     let output = run_backup()?;
     assert!(output.status.success(), "{output:?}");
+    Ok(())
+}
+
+/// Returns a stopped single node whose records are all damaged.
+async fn create_damaged_single_node() -> Result<Fixture> {
+    let mut fixture = Fixture::start(1).await?;
+    write_notes(&fixture.clients[0]).await?;
+    let node = &mut fixture.cluster.nodes[0];
+    node.terminate().await?;
+    destroy_records(&node.description.data_dir)?;
+    Ok(fixture)
+}
+
+fn destroy_records(data_directory: &Path) -> Result<()> {
+    let path = find_record_file(&data_directory.join("rows"))?;
+    fs::write(&path, vec![0x55; fs::metadata(&path)?.len() as usize])?;
+    // The indexer then reads every vector.
+    Ok(fs::remove_dir_all(data_directory.join("indexes"))?)
+}
+
+async fn wait_for_log(fixture: &Fixture, text: &str) -> Result<()> {
+    wait_until(text, async || {
+        ensure!(fixture.cluster.nodes[0].read_log().contains(text));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_single_node_refuses_writes_that_need_damaged_rows_and_recovers_after_their_deletion()
+-> Result<()> {
+    let mut fixture = create_damaged_single_node().await?;
+    let client = fixture.clients[0].clone();
+    fixture.cluster.nodes[0].restart()?;
+    wait_for_log(&fixture, "delete or overwrite the row").await?;
+    let intact_row = json!({"id": "intact", "vector": vec![1; LONG_DIMENSION]});
+    client.write(json!({"upserts": [intact_row]})).await?;
+    let filter = json!({"text": {"$match": "note"}});
+    for write in [
+        json!({"updates": [{"id": "30", "attributes": {"label": 1}}]}),
+        json!({"delete_if": {"ids": ["30"], "filter": filter}}),
+        json!({"delete_filter": filter}),
+    ] {
+        let reply = client
+            .call_until_final(Method::POST, "/write", write)
+            .await?;
+        let Reply::Error(error) = reply else {
+            bail!("a write that needs a damaged row has succeeded");
+        };
+        assert!(error.to_string().contains("a row is damaged"), "{error}");
+    }
+    let get = json!({"ids": ["intact"], "consistency": "strong"});
+    let response = client.call_until_success(Method::POST, "/get", get).await?;
+    assert_eq!(response["rows"][0]["id"], "intact");
+
+    let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
+    client.write(json!({"deletes": ids})).await?;
+    wait_for_log(&fixture, "restarting the process").await?;
+    let search = json!({"vector": vec![1; LONG_DIMENSION], "k": 5, "consistency": "strong"});
+    let response = client
+        .call_until_success(Method::POST, "/search", search)
+        .await?;
+    assert_eq!(get_array(&response, "hits").len(), 1);
+    Ok(())
+}
+
+/// Restarts the first node with damaged records, and with updates of their rows in its log.
+async fn replay_updates_of_damaged_rows(replica_count: usize) -> Result<Fixture> {
+    let mut fixture = Fixture::start(replica_count).await?;
+    let client = fixture.clients[0].clone();
+    write_notes(&client).await?;
+    fetch_local_rows(&client).await?;
+    fixture.cluster.nodes[0].terminate().await?;
+    fixture.recover().await?;
+    client.write(build_updates()).await?;
+    fetch_local_rows(&client).await?;
+    // The node stores the commit of the updates together with a later entry.
+    client.delete_rows([1000]).await?;
+    fetch_local_rows(&client).await?;
+    let node = &mut fixture.cluster.nodes[0];
+    node.kill().await?;
+    destroy_records(&node.description.data_dir)?;
+    node.restart()?;
+    Ok(fixture)
+}
+
+#[tokio::test]
+async fn a_replica_repairs_the_records_that_the_replay_of_its_log_needs() -> Result<()> {
+    let fixture = replay_updates_of_damaged_rows(3).await?;
+    let expected = fetch_local_rows(&fixture.clients[1]).await?;
+    assert_eq!(fetch_local_rows(&fixture.clients[0]).await?, expected);
+    assert!(!fixture.cluster.nodes[0].read_log().contains("restarting"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_single_node_whose_log_needs_a_damaged_record_has_a_load_mismatch() -> Result<()> {
+    let mut fixture = replay_updates_of_damaged_rows(1).await?;
+    let client = fixture.clients[0].clone();
+    let node = &mut fixture.cluster.nodes[0];
+    let directory = node.description.data_dir.clone();
+    let marker = directory.join("rows/checksum-load-mismatch");
+    wait_until("a checkpoint with the load mismatch", async || {
+        ensure!(marker.exists() && !directory.join("rows/damaged").exists());
+        Ok(())
+    })
+    .await?;
+
+    node.terminate().await?;
+    fs::remove_file(marker)?;
+    node.restart()?;
+    let rows = fetch_local_rows(&client).await?;
+    assert_eq!(rows[ROW_COUNT - 1]["attributes"]["label"], ROW_COUNT - 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn scrubbing_finds_a_wrong_record_with_a_valid_crc_and_the_replica_is_rebuilt() -> Result<()>
+{
+    /// XOR with the generator polynomial changes no CRC-32 that covers these bytes.
+    const CRC32_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xDB, 0x01];
+    let mut fixture = start_with_notes().await?;
+    let expected = fetch_local_rows(&fixture.clients[2]).await?;
+    let node = &mut fixture.cluster.nodes[2];
+    node.terminate().await?;
+    let path = find_record_file(&node.description.data_dir.join("rows"))?;
+    let mut content = fs::read(&path)?;
+    for (byte, mask) in content[2..].iter_mut().zip(CRC32_POLYNOMIAL) {
+        *byte ^= mask;
+    }
+    fs::write(path, content)?;
+    node.restart()?;
+    wait_until("the rebuild", async || {
+        ensure!(node.read_log().contains("moving the divergent files aside"));
+        Ok(())
+    })
+    .await?;
+    assert_eq!(fetch_local_rows(&fixture.clients[2]).await?, expected);
     Ok(())
 }

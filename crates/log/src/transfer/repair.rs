@@ -12,6 +12,7 @@ use super::DifferenceRequest;
 use super::receiver::fetch_bytes;
 use crate::ReplicatedLog;
 use crate::context::Context;
+use crate::state_machine::get_checkpoint_state;
 use crate::transport::Peer;
 
 impl ReplicatedLog {
@@ -41,11 +42,19 @@ async fn fetch_version(
     id: &str,
     timestamp: Timestamp,
 ) -> io::Result<VersionContent> {
-    // Just after a start, the view has no members, which must not look like a sole member.
     let mut members = context.view.borrow().list_members();
+    if members.is_empty() {
+        // The view is set only after the replay of a start, which can need the row.
+        let membership = get_checkpoint_state(&context.store)?.membership;
+        members.extend(membership.nodes().map(|(_, member)| member.clone()));
+    }
     let is_sole_member =
         matches!(&members[..], [member] if member.replica == context.get_replica());
-    if is_sole_member || context.required_version.get() < ClusterVersion::V4 {
+    if is_sole_member {
+        let message = "the node has no peer; delete or overwrite the row";
+        return Err(io::Error::new(io::ErrorKind::NotFound, message));
+    }
+    if context.required_version.get() < ClusterVersion::V4 {
         return Err(io::Error::other(
             "the node has no peer at cluster version 4",
         ));

@@ -20,7 +20,7 @@ use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
 use tidegate_log::host::read_boot_time;
-use tidegate_log::{Arrival, ReplicatedLog};
+use tidegate_log::{Arrival, ReplicatedLog, may_grow_data};
 use tidegate_proto::{WriteOperation, WriteResponse};
 
 pub(crate) use self::admission::WriteAdmission;
@@ -288,6 +288,12 @@ impl LogNode {
         Ok(())
     }
 
+    /// Returns whether `write` may delete a damaged row for which the indexes wait. Their backlog
+    /// must not delay it then.
+    fn may_unblock_indexes(&self, write: &PreparedWrite) -> bool {
+        self.replica.store.is_waiting_for_repair() && !may_grow_data(&write.command)
+    }
+
     /// Waits until the index nodes have memory for `write`, which updates stored rows of
     /// `updated_bytes`. A lagging copy makes this wait long, so it precedes the permits that deletes need.
     async fn reserve_shard_memory(
@@ -344,7 +350,7 @@ impl LogNode {
     ) -> Result<CommandOutcome> {
         let (token, deadline) = (write.sent_token.as_ref(), write.deadline);
         let propose = || async {
-            if backpressure == Backpressure::Indexes {
+            if backpressure == Backpressure::Indexes && !self.may_unblock_indexes(write) {
                 self.check_index_backlog(|| Ok(Command::decode(command)?.collection))?;
             }
             self.submit_command(command, write).await

@@ -10,6 +10,8 @@ use tidegate_core::command::{CommandOutcome, Condition, Operation, RowChanges, S
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use tidegate_filter::Filter;
+use tidegate_store::Snapshot;
+use tidegate_store::disk::{DamagedRow, get_mapped_bytes};
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
 use super::{
@@ -72,6 +74,9 @@ impl LogNode {
                 };
                 updated_bytes =
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
+                if !(changes.base.updates.is_empty() && changes.conditional_deletes.is_empty()) {
+                    self.verify_changed_rows(snapshot, write).await?;
+                }
                 let max_row_bytes = compute_row_limit(&changes, updated_bytes);
                 Operation::from_changes(changes, cost, max_row_bytes)
             }
@@ -101,6 +106,28 @@ impl LogNode {
             }
             _ => Ok(outcome),
         }
+    }
+
+    /// Refuses `write` if it needs a damaged row that no peer can repair. In the log, it would block
+    /// every later write.
+    async fn verify_changed_rows(&self, snapshot: Snapshot, write: &PreparedWrite) -> Result<()> {
+        if get_mapped_bytes() == 0
+            || self.replica.log.list_members().len() > 1
+            || self.is_repeat(write)
+        {
+            return Ok(());
+        }
+        let encoded = write.command.clone();
+        let verify_rows = move || {
+            let command = Command::decode(&encoded)?;
+            let Operation::ChangeRows { changes, .. } = &command.operation else {
+                return Ok(());
+            };
+            let result = snapshot.verify_changed_rows(command.collection, changes);
+            result.map_err(DamagedRow::to_sole_member_error)
+        };
+        let result = tokio::task::spawn_blocking(verify_rows).await;
+        result.map_err(|_| Error::unavailable("the write was not applied: the node is stopping"))?
     }
 
     /// Committed rows are stored and indexed ahead of reads. So a bulk write waits until half the rate

@@ -179,8 +179,9 @@ async fn follow_log(
         if shared.is_evicted.load(Ordering::Relaxed) && writer.reader.is_ready() {
             shared.is_evicted.store(false, Ordering::Relaxed);
         }
-        if let Some(delay) = writer.store.take_throttle_delay() {
+        while let Some(delay) = writer.store.take_throttle_delay() {
             tokio::time::sleep(delay).await;
+            writer.start_due_checkpoint();
         }
     };
     shared.set_reader(None);

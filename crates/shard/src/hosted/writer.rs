@@ -156,9 +156,12 @@ impl ShardWriter {
     pub fn abandon_snapshot(&mut self) {
         (self.pending, self.cursor) = (PendingBatch::default(), 0);
         // A copy that is cut off must still purge its files.
+        self.start_due_checkpoint();
+    }
+
+    pub fn start_due_checkpoint(&mut self) {
         if self.store.is_checkpoint_due() {
-            self.store
-                .start_checkpoint(self.encode_state(), report_checkpoint);
+            self.start_checkpoint();
         }
     }
 
@@ -223,8 +226,7 @@ impl ShardWriter {
         self.apply_pending(timestamp, snapshot_timestamp)?;
         *self.reader.snapshots.overlap.lock() = (timestamp, self.overlap.clone());
         if ends_snapshot || self.store.is_checkpoint_due() {
-            self.store
-                .start_checkpoint(self.encode_state(), report_checkpoint);
+            self.start_checkpoint();
         }
         if !(response.has_more
             || response.is_lagging
@@ -344,6 +346,17 @@ impl ShardWriter {
         let provenance = **self.reader.provenance.load();
         postcard::to_stdvec(&(provenance, &self.overlap, provenance.interval))
             .expect("the state is serializable")
+    }
+
+    fn start_checkpoint(&mut self) {
+        let damage = Arc::clone(&self.reader.damage);
+        self.store
+            .start_checkpoint(self.encode_state(), move |result| {
+                if result.as_ref().is_err_and(StoreError::is_corruption) {
+                    damage.notify_one();
+                }
+                report_checkpoint(result);
+            });
     }
 
     /// Saves the rows, which blocks.

@@ -14,6 +14,7 @@ use crate::disk::compute_checksum;
 use crate::table::{
     FieldContent, FileCopy, FileLocation, IdIndexLoader, MappedFile, RowContent, SlotLoader, Tag,
 };
+use crate::verification::RowReplacements;
 use crate::{Collection, Slot, has_external_vectors};
 
 /// The parts of a table that all loading threads share.
@@ -22,6 +23,7 @@ pub(super) struct LoadingTable<'a> {
     pub slots: SlotLoader,
     pub id_index: IdIndexLoader,
     pub record_bytes: AtomicU64,
+    pub replacements: &'a RowReplacements,
 }
 
 /// The elements of a [`SavedTable`](super::saved_table::SavedTable) from `first_slot` on.
@@ -119,20 +121,23 @@ impl<'a> BlockLoader<'a> {
             // The file was erased for a later manifest if the row is live in this one.
             (!is_erased && entry.vector_reference.is_some() == (inline_bytes == 0)).then_some(())?;
             let vector = &content[row_index * inline_bytes..][..inline_bytes];
-            let mut row = if entry.has_records() {
+            let slot = self.slots.first_slot + ids.len() as u32;
+            let replacement = table.replacements.get(&(table.collection.id, Slot(slot)));
+            block.layout.has_replaced_rows |= replacement.is_some();
+            let mut row = if entry.has_records() && replacement.is_none() {
                 self.claim_records(table, ids.len(), &entry, vector)?
             } else {
-                let (id, vector_type, attributes) =
-                    (entry.id, settings.vector_type, entry.attributes);
-                RowContent::from_upsert(
-                    Upsert {
-                        id,
-                        vector,
-                        vector_type,
-                        attributes,
-                    },
-                    &mut buffer,
-                )
+                let (vector, attributes) = replacement
+                    .map_or((vector, entry.attributes), |(vector, attributes)| {
+                        (vector, attributes)
+                    });
+                let upsert = Upsert {
+                    id: entry.id,
+                    vector,
+                    vector_type: settings.vector_type,
+                    attributes,
+                };
+                RowContent::from_upsert(upsert, &mut buffer)
             };
             if block.layout.is_mapped {
                 let (file, offset) = (
@@ -146,7 +151,6 @@ impl<'a> BlockLoader<'a> {
             block
                 .layout
                 .add_row(&entry, is_external || row.long_attributes.is_some());
-            let slot = self.slots.first_slot + ids.len() as u32;
             batch.write(slot, &row, entry.commit_timestamp);
             block.slots[row_index] = Slot(slot);
             let (segment_key, row) = (self.segment_key, RowIndex::new(self.block_index, row_index));

@@ -13,9 +13,9 @@ use super::load::{LoadProgress, load_checkpoint};
 use super::manifest::{FileId, FileKind, Manifest};
 use super::save::SavedState;
 use crate::Checksum;
-use crate::damage::verify_records;
 use crate::file::{TEMPORARY_SUFFIX, add_path, create_directory, sync_directory};
 use crate::state::State;
+use crate::verification::verify_records;
 
 /// Holds the path of the staged files, relative to the parent of the store's directory.
 const MARKER_FILE_NAME: &str = "installing";

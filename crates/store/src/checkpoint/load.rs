@@ -23,6 +23,7 @@ use crate::file::{FileFormat, FileReader, FileSummary, create_corruption_error};
 use crate::parallel::map_in_parallel;
 use crate::state::State;
 use crate::table::{IdIndexLoader, MappedFile, SlotLoader, TableWriter, has_external_vectors};
+use crate::verification::{DamagePolicy, RowReplacements, list_replacements};
 
 /// How much of a checkpoint's row files has been loaded.
 #[derive(Default)]
@@ -64,10 +65,37 @@ pub(super) fn load_checkpoint(
     manifest: &Manifest,
     progress: &LoadProgress,
 ) -> io::Result<(State, SavedState)> {
+    load_with_replacements(directory, manifest, progress, &RowReplacements::new())
+}
+
+/// Like [`load_checkpoint`], but reads every record. A wrong row gets the checksum of its content,
+/// and the next checkpoint writes it again.
+pub(super) fn load_verified_checkpoint(
+    directory: &Path,
+    manifest: &Manifest,
+    progress: &LoadProgress,
+    policy: DamagePolicy,
+) -> io::Result<(State, SavedState)> {
+    let loaded = load_checkpoint(directory, manifest, progress)?;
+    let replacements = list_replacements(&loaded.0, policy)?;
+    if replacements.is_empty() {
+        return Ok(loaded);
+    }
+    drop(loaded);
+    // Each load of a manifest assigns the same slots.
+    load_with_replacements(directory, manifest, progress, &replacements)
+}
+
+fn load_with_replacements(
+    directory: &Path,
+    manifest: &Manifest,
+    progress: &LoadProgress,
+    replacements: &RowReplacements,
+) -> io::Result<(State, SavedState)> {
     let get_size_bytes = |record: &SegmentRecord| record.file.summary.size_bytes;
     *progress.0.lock() = (0, manifest.segments.iter().map(get_size_bytes).sum());
     let mut saved_tables = create_saved_tables(manifest);
-    let tables = create_tables(directory, manifest, &saved_tables)?;
+    let tables = create_tables(directory, manifest, &saved_tables, replacements)?;
     let mut records = RecordFiles::open(directory, &manifest.record_files)?;
     let slot_ranges = assign_slots(manifest, &mut saved_tables);
     let (requests, loaded_segments) = std::thread::scope(|scope| {
@@ -125,6 +153,7 @@ pub(super) fn load_checkpoint(
         request_files: manifest.request_files.clone(),
         is_compaction_pending: has_inline_fields
             && state.catalog.get_cluster_version() >= ClusterVersion::V4,
+        has_replaced_rows: !replacements.is_empty(),
         ..SavedState::default()
     };
     Ok((state, saved_state))
@@ -161,6 +190,7 @@ fn create_tables<'a>(
     directory: &Path,
     manifest: &'a Manifest,
     saved_tables: &BTreeMap<CollectionId, SavedTable>,
+    replacements: &'a RowReplacements,
 ) -> io::Result<LoadingTables<'a>> {
     let mut tables = BTreeMap::new();
     for collection in &manifest.collections {
@@ -175,6 +205,7 @@ fn create_tables<'a>(
             slots: SlotLoader::new(collection.settings, row_count),
             id_index: IdIndexLoader::with_capacity(row_count),
             record_bytes: 0.into(),
+            replacements,
         };
         tables.insert(collection.id, table);
     }
@@ -244,5 +275,7 @@ fn load_segment(
         is_mapped,
         load_block,
     )?;
-    Ok(Segment::new(record.file, blocks))
+    let mut segment = Segment::new(record.file, blocks);
+    segment.is_damaged = segment.layout.has_replaced_rows;
+    Ok(segment)
 }

@@ -44,7 +44,7 @@ use directory::CheckpointDirectory;
 use erasure::finish_erasure;
 use installation::{StagedCheckpoint, StagingCopy};
 pub use load::LoadProgress;
-use load::load_checkpoint;
+use load::{load_checkpoint, load_verified_checkpoint};
 use manifest::{FileKind, Manifest};
 use parking_lot::Mutex;
 pub(crate) use purge::StorageHandle;
@@ -53,12 +53,13 @@ use stored_sizes::StoredSizes;
 use tidegate_core::{CollectionId, Error, Timestamp};
 use tidegate_scheduler::WorkClass;
 
-use crate::damage::check_marker;
 use crate::deduplication::{RequestChunk, WindowSummary};
+use crate::disk::get_cache_bytes;
 use crate::file::FileReader;
 use crate::pins::PinRegistry;
 use crate::state::State;
 use crate::table::SlotWords;
+use crate::verification::{DamagePolicy, has_marker, remove_marker};
 use crate::{ChangeBatch, Checksum, Slot, Snapshot, Store, StoreError, StoreOptions};
 
 /// A larger store writes at least this many bytes a slot between two checkpoints, up to the maximum.
@@ -77,6 +78,18 @@ const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(1);
 /// Shorter delays are below a timer's resolution, and accumulate.
 const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(2);
 const BACKLOG_RETRY_AFTER_MS: u32 = 100;
+
+/// Those bytes may take the free memory divided by this. A running checkpoint holds as many again.
+const FREE_MEMORY_DIVISOR: u64 = 8;
+/// Smaller checkpoints would spend their time in `fsync`.
+const MIN_UNSAVED_LIMIT_BYTES: u64 = 8 << 20;
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Returns the size of unsaved long vectors and attributes at which the writer waits for the running
+/// checkpoint. The next one is due at half of it.
+fn get_unsaved_limit_bytes() -> u64 {
+    (get_cache_bytes() / FREE_MEMORY_DIVISOR).max(MIN_UNSAVED_LIMIT_BYTES)
+}
 
 /// The durable state at one timestamp.
 #[derive(Debug)]
@@ -314,22 +327,30 @@ impl Checkpointer {
         options: StoreOptions,
         current: Arc<ArcSwapOption<Checkpoint>>,
         progress: &LoadProgress,
+        policy: DamagePolicy,
         verify_rows: impl FnOnce(&[u8], Checksum) -> std::io::Result<()>,
     ) -> Result<(Self, State), StoreError> {
         let (mut directory, manifest_id) = CheckpointDirectory::open(path, current)?;
         let (mut state, mut saved_state) = (State::default(), SavedState::default());
         finish_erasure(path)?;
+        let is_marked = has_marker(path)?;
         if let Some(staged) = StagedCheckpoint::resume(path, progress, verify_rows) {
             directory.commit_from(&staged.source, staged.id, staged.manifest)?;
             (state, saved_state) = (staged.state, staged.saved_state);
         } else if let Some(id) = manifest_id {
             let manifest = Manifest::read(&id.get_path(FileKind::Manifest, path))?;
-            (state, saved_state) = load_checkpoint(path, &manifest, progress)?;
+            (state, saved_state) = match is_marked {
+                true => load_verified_checkpoint(path, &manifest, progress, policy)?,
+                false => load_checkpoint(path, &manifest, progress)?,
+            };
             directory.publish(&directory.describe(id, &manifest)?);
         }
         // An interrupted installation may have left a copy.
         drop(StagingCopy::new(path));
-        check_marker(path, &state)?;
+        let has_replaced_rows = saved_state.has_replaced_rows;
+        if is_marked && !has_replaced_rows {
+            remove_marker(path)?;
+        }
         directory.remove_obsolete_files();
         state.requests.lock().enable_checkpoints();
         let (sender, receiver) = mpsc::channel::<Task>();
@@ -362,6 +383,7 @@ impl Checkpointer {
             throttle_delay: Duration::ZERO,
         };
         checkpointer.start_interval(state.count_slots());
+        (checkpointer.shared.is_requested).store(has_replaced_rows, Ordering::Relaxed);
         Ok((checkpointer, state))
     }
 
@@ -400,8 +422,8 @@ impl Checkpointer {
         self.shared
             .unsaved_bytes
             .fetch_add(added_bytes, Ordering::Relaxed);
-        let has_backlog =
-            self.external_bytes >= self.interval_bytes.max(MAX_UNSAVED_EXTERNAL_BYTES / 2);
+        let backlog_bytes = self.interval_bytes.max(MAX_UNSAVED_EXTERNAL_BYTES / 2);
+        let has_backlog = self.external_bytes >= backlog_bytes.min(get_unsaved_limit_bytes() / 2);
         self.shared
             .has_backlog
             .store(has_backlog, Ordering::Relaxed);
@@ -419,6 +441,11 @@ impl Checkpointer {
     }
 
     pub fn take_throttle_delay(&mut self) -> Option<Duration> {
+        if self.external_bytes >= get_unsaved_limit_bytes()
+            && self.iter_running_jobs().next().is_some()
+        {
+            return Some(CHECKPOINT_POLL_INTERVAL);
+        }
         (self.throttle_delay >= MIN_THROTTLE_DELAY)
             .then(|| std::mem::take(&mut self.throttle_delay))
     }
@@ -446,6 +473,7 @@ impl Checkpointer {
         let is_needed = self.written_bytes + self.deleted_bytes + self.scan_cost_bytes
             >= self.interval_bytes
             || self.deleted_bytes >= MIN_DELETED_BYTES.max(stored_bytes / 4)
+            || self.shared.has_backlog.load(Ordering::Relaxed)
             || self.shared.is_requested.load(Ordering::Relaxed);
         is_needed && self.iter_running_jobs().next().is_none()
     }

@@ -10,6 +10,7 @@ use super::records::{Extent, PAGE_BYTES, Readers, RecordFiles, Retirement, SizeC
 use super::saved_table::{RecordKind, SavedTable};
 use crate::disk::compute_checksum;
 use crate::table::{FileCopy, REDIRECTION_ROW_COUNT, Redirection};
+use crate::verification::write_marker;
 use crate::{Row, Slot, StoreError, TableView, has_external_vectors};
 
 struct PlannedRecord<'a> {
@@ -138,9 +139,28 @@ impl<'a> RecordPlan<'a> {
         cancellation: &Cancellation,
     ) -> Result<(), StoreError> {
         let extents = Vec::from_iter(self.records.iter().map(|record| record.extent));
+        let mut wrong_index = None;
         files.write_records(directory, &extents, cancellation, |index, output| {
-            self.records[index].append_content(output);
+            let record = &mut self.records[index];
+            record.append_content(output);
+            // After the copy, so that no change before it goes unnoticed.
+            if let Ok(false) = record.table.verify_content(record.slot) {
+                wrong_index = Some(index);
+            }
         })?;
+        if let Some(&PlannedRecord { table, slot, .. }) =
+            wrong_index.map(|index| &self.records[index])
+        {
+            extents
+                .iter()
+                .for_each(|&extent| files.allocator.free(extent));
+            let saved = tables.get(&table.get_collection().id);
+            if saved.is_some_and(|saved| saved.has_extent(slot)) {
+                // The current checkpoint may have the wrong content too.
+                write_marker(directory)?;
+            }
+            return Err(table.create_mismatch_error(slot).into());
+        }
         let groups = (self.records)
             .chunk_by(|left, right| left.get_collection_id() == right.get_collection_id())
             .flat_map(|records| records.chunks(REDIRECTION_ROW_COUNT));

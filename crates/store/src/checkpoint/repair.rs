@@ -8,6 +8,11 @@ use super::StorageHandle;
 use crate::Slot;
 
 impl StorageHandle {
+    /// Returns whether a checkpoint or a purge is using the files.
+    pub fn is_locked(&self) -> bool {
+        (self.0.upgrade()).is_some_and(|shared| shared.storage.is_locked())
+    }
+
     /// Requests a checkpoint that replaces the damaged copy of the row in `slot`.
     pub fn record_repair(&self, collection: CollectionId, slot: Slot) {
         if let Some(shared) = self.0.upgrade() {

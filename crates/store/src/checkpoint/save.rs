@@ -27,6 +27,7 @@ use super::{Cancellation, Checkpoint, CheckpointJob};
 use crate::deduplication::RequestChunk;
 use crate::disk::compute_checksum;
 use crate::table::{FileCopy, FileLocation, MappedFile, Redirection, SlotWords};
+use crate::verification::remove_marker;
 use crate::{Lifetime, Slot, Snapshot, StoreError, TableView, has_external_vectors};
 
 /// The slots of each collection that a checkpoint writes to segments.
@@ -55,6 +56,8 @@ pub(super) struct SavedState {
     pub redirected_tables: Vec<CollectionId>,
     /// The slots whose records must be replaced. That is harmless if one has been reused since.
     pub repaired_slots: BTreeSet<(CollectionId, Slot)>,
+    /// Whether the current checkpoint has rows that were [loaded with other content](crate::verification).
+    pub has_replaced_rows: bool,
 }
 
 impl SavedState {
@@ -91,7 +94,8 @@ impl SavedState {
         let conditions = self.measure_new_rows(&snapshot, has_legacy_format(cluster_version));
         self.mark_damaged_segments();
         let compaction = plan_compaction(&self.segments, conditions);
-        let mut slots = self.list_written_slots(&compaction.segment_keys, &directory.path)?;
+        let mut slots =
+            self.list_written_slots(&snapshot, &compaction.segment_keys, &directory.path)?;
         if !conditions.has_legacy_format {
             let mut compacted = compaction
                 .segment_keys
@@ -99,7 +103,7 @@ impl SavedState {
                 .map(|&key| &self.segments[key]);
             let is_migrating = compacted.any(|segment| segment.layout.has_inline_fields);
             let mut plan = RecordPlan::default();
-            if conditions.new_record_bytes > 0 || is_migrating {
+            if conditions.new_record_bytes > 0 || is_migrating || self.has_replaced_rows {
                 self.plan_new_records(&snapshot, &slots, &mut plan);
             }
             let moved_slots = self.plan_moves(&snapshot, conditions, &mut plan);
@@ -174,6 +178,11 @@ impl SavedState {
         }
         (self.request_files, self.unsaved_requests) = (manifest.request_files, Vec::new());
         self.repaired_slots.clear();
+        if std::mem::take(&mut self.has_replaced_rows)
+            && let Err(error) = remove_marker(&directory.path)
+        {
+            tracing::warn!(%error, "the next start verifies every record again");
+        }
         self.inventory_files = manifest.inventory_files;
 
         let is_only_checkpoint = !directory.is_superseded_checkpoint_held();
@@ -292,6 +301,7 @@ impl SavedState {
     /// Returns the unsaved slots, and the live ones of the compacted segments.
     fn list_written_slots(
         &self,
+        snapshot: &Snapshot,
         compacted_keys: &[usize],
         directory: &Path,
     ) -> io::Result<SlotLists> {
@@ -306,6 +316,9 @@ impl SavedState {
             if segment.layout.is_mapped && segment.live_bytes > 0 && !segment.is_damaged {
                 // This fails the checkpoint with the name of a damaged file before its vectors are copied.
                 segment.verify(directory)?;
+            }
+            if segment.layout.has_records && segment.live_bytes > 0 && !segment.is_damaged {
+                segment.compare_rows(directory, snapshot)?;
             }
             for block in segment
                 .blocks

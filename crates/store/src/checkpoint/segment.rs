@@ -16,8 +16,8 @@ use tidegate_core::{CollectionId, Timestamp};
 use super::entry::{ENTRY_HEADER_BYTES, Entry};
 use super::load::read_frames;
 use super::manifest::{BlockRecord, FileKind, SegmentRecord, StoredFile};
-use crate::Slot;
 use crate::file::FileFormat;
+use crate::{Slot, Snapshot, TableView};
 
 pub(super) const SEGMENT_FORMAT: FileFormat = FileFormat {
     magic: *b"TGROWSEG",
@@ -68,6 +68,8 @@ pub(super) struct BlockLayout {
     pub has_inline_fields: bool,
     /// A vector that the table reads from the block.
     pub is_mapped: bool,
+    /// A row that was loaded with other content than its entry has, and without records.
+    pub has_replaced_rows: bool,
 }
 
 impl BlockLayout {
@@ -80,7 +82,7 @@ impl BlockLayout {
                 .attributes_reference
                 .is_some_and(|reference| reference.extent.is_some()),
             has_inline_fields: has_external_fields && !entry.has_records(),
-            is_mapped: false,
+            ..Self::default()
         });
     }
 
@@ -91,6 +93,7 @@ impl BlockLayout {
         self.has_attribute_records |= other.has_attribute_records;
         self.has_inline_fields |= other.has_inline_fields;
         self.is_mapped |= other.is_mapped;
+        self.has_replaced_rows |= other.has_replaced_rows;
     }
 }
 
@@ -132,6 +135,26 @@ impl RowSize {
 impl Block {
     pub fn iter_live_slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.iter().copied().filter(|&slot| slot != DEAD_ROW)
+    }
+
+    /// Returns a live row with records whose fields in memory differ from `content`, the stored block.
+    fn find_changed_row(&self, table: TableView<'_>, content: &[u8]) -> Option<Slot> {
+        let vector_bytes = table.get_collection().settings.get_vector_bytes();
+        let inline_bytes = usize::from(!self.layout.has_vector_records) * vector_bytes;
+        let mut entries = content.get(self.slots.len() * inline_bytes..)?;
+        for (index, &slot) in self.slots.iter().enumerate() {
+            let entry = Entry::decode(&mut entries)?;
+            if slot == DEAD_ROW || !entry.has_records() {
+                continue;
+            }
+            let (row, vector) = (table.get_row(slot)?, &content[index * inline_bytes..]);
+            if (row.id, row.attributes.get_elided()) != (entry.id, entry.attributes)
+                || (inline_bytes > 0 && *row.vector.read_bytes() != vector[..inline_bytes])
+            {
+                return Some(slot);
+            }
+        }
+        None
     }
 
     fn create_record(&self) -> BlockRecord {
@@ -221,6 +244,28 @@ impl Segment {
             self.layout.is_mapped,
             |_, _| Some(()),
         )
+    }
+
+    /// Fails if a live row with records differs from its entry, which the next start could not tell
+    /// from a copy of that row. An unreadable file shows no difference.
+    pub fn compare_rows(&self, directory: &Path, snapshot: &Snapshot) -> io::Result<()> {
+        let (mut blocks, mut mismatch) = (self.blocks.iter(), None);
+        let compare_block = |_, content: &[u8]| {
+            let block = blocks.next()?;
+            if let Some(table) = snapshot.get_table(block.collection)
+                && let Some(slot) = block.find_changed_row(table, content)
+            {
+                mismatch = Some(table.create_mismatch_error(slot));
+            }
+            Some(())
+        };
+        let path = self.file.id.get_path(FileKind::Rows, directory);
+        let summary = self.file.summary;
+        if let Err(error) = read_frames(&path, SEGMENT_FORMAT, summary, false, compare_block) {
+            tracing::error!(%error, "compaction has found a damaged row file; writing it again");
+            return Ok(());
+        }
+        mismatch.map_or(Ok(()), Err)
     }
 
     pub fn create_record(&self) -> SegmentRecord {

@@ -56,6 +56,7 @@ impl StoreWriter {
         incomplete_log_state: &[u8],
         on_start: impl FnOnce(Timestamp, &[u8]),
     ) -> CheckpointResult {
+        let _batch = self.get_store().running_batches.enter();
         let mut plan: Plan = read_value(&directory.join(PLAN_FILE_NAME))?;
         let header_path = get_header_path(directory, plan.header_id);
         let (header, requests) = Header::decode(&read_file(&header_path, SPOOL_FORMAT)?)
@@ -166,7 +167,8 @@ impl Application<'_> {
             let timestamp = Timestamp(file.first_timestamp.0 - 1);
             if timestamp > self.writer.state.timestamp {
                 self.apply_through(timestamp)?;
-                if unsaved_bytes > plan.checkpoint_bytes {
+                let has_backlog = self.writer.get_store().check_checkpoint_backlog().is_err();
+                if unsaved_bytes > plan.checkpoint_bytes || has_backlog {
                     self.finish_checkpoint()?;
                     self.start_checkpoint();
                     unsaved_bytes = 0;

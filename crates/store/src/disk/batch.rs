@@ -28,9 +28,14 @@ const MIN_CACHING_RATIO: f64 = 1.0 / 32.0;
 static CACHE_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// Declares the memory that is left for the page cache. The smaller its share of the row files is,
-/// the more reads bypass it.
+/// the more reads bypass it. It also limits the long vectors and attributes that wait for a checkpoint.
 pub fn set_cache_bytes(size_bytes: u64) {
     CACHE_BYTES.store(size_bytes, Ordering::Relaxed);
+}
+
+/// Returns the last argument of [`set_cache_bytes`], or `u64::MAX`.
+pub(crate) fn get_cache_bytes() -> u64 {
+    CACHE_BYTES.load(Ordering::Relaxed)
 }
 
 /// What a read has taken from the disk.
@@ -138,8 +143,7 @@ impl PageBatch {
         let mut position = self.buffer.as_ptr().align_offset(page_size()) + self.used_bytes;
         self.used_bytes += size_bytes;
 
-        let caching_ratio = (CACHE_BYTES.load(Ordering::Relaxed) as f64
-            / get_mapped_bytes() as f64)
+        let caching_ratio = (get_cache_bytes() as f64 / get_mapped_bytes() as f64)
             .powi(2)
             .max(MIN_CACHING_RATIO);
         let locate = |pages: Pages| Some((pages, Source::find(pages.start)?));

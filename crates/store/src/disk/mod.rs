@@ -26,6 +26,7 @@ mod tests;
 mod transfer;
 
 pub(crate) use background::{BACKGROUND_BATCH_LENGTH, read_in_batch, should_read_in_batches};
+pub(crate) use batch::get_cache_bytes;
 pub use batch::set_cache_bytes;
 pub(crate) use mapped_file::MappedFile;
 pub use mapped_file::get_mapped_bytes;

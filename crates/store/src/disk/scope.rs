@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tidegate_core::{Error, ErrorCode};
+
 use super::batch::{PageBatch, ReadCounts};
 use super::pages::Pages;
 use super::read_ahead;
@@ -10,6 +12,15 @@ use super::read_ahead;
 /// A read has met bytes that are unreadable or fail their checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DamagedRow;
+
+impl DamagedRow {
+    /// Returns the error of a request on a node that has no peer to repair the row.
+    pub fn to_sole_member_error(self) -> Error {
+        let message = "a row is damaged, and the node has no peer; delete or overwrite the row \
+                       that its log names";
+        Error::new(ErrorCode::FailedPrecondition, message)
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Scope {

@@ -74,6 +74,8 @@ pub(crate) struct State {
     pub requests: Arc<Mutex<DeduplicationWindow>>,
     /// See [`crate::StoreWriter::set_divergent`].
     pub is_divergent: bool,
+    /// See [`crate::StoreWriter::set_sole_member`].
+    pub is_sole_member: bool,
     tables: Slab<TableWriter>,
     table_keys: BTreeMap<String, usize>,
     /// The keys of the tables that the current batch wrote, with repetitions.

@@ -14,6 +14,7 @@ use tidegate_core::{ClusterVersion, CollectionId, Command, Error, Result, Timest
 
 use super::State;
 use crate::cluster_version::decode_part;
+use crate::disk::run_disk_read;
 use crate::pins::PinRegistry;
 use crate::write::Preparation;
 use crate::{Metadata, TableChanges};
@@ -132,14 +133,21 @@ impl State {
                         .is_none();
                     let table_key = self.find_table_key(write.collection);
                     let table = &mut self.tables[table_key.expect("the collection exists")];
-                    let progress = write.preparation.run_step(
-                        table,
-                        &parts,
-                        write.version,
-                        budget,
-                        may_update,
-                        registry,
-                    );
+                    let mut run_step = || {
+                        let (preparation, version) = (&mut write.preparation, write.version);
+                        preparation.run_step(table, &parts, version, budget, may_update, registry)
+                    };
+                    let progress = match self.is_sole_member {
+                        true => run_disk_read(run_step).map(|(progress, _)| progress),
+                        false => Ok(run_step()),
+                    };
+                    let progress = match progress {
+                        Ok(progress) => progress,
+                        Err(damage) => {
+                            self.release_slots(write);
+                            return Err(damage.to_sole_member_error());
+                        }
+                    };
                     if progress == Ok(StagingProgress::Blocked) {
                         self.record_blocked_step(write.collection, staged.write_id);
                     }

@@ -6,6 +6,7 @@ use std::fmt;
 use tidegate_filter::{Filter, GroupAttribute, GroupValues, Projection};
 
 use super::slots::LongAttributes;
+use crate::disk::StoredBytes;
 
 /// The attributes of a [`Row`](super::Row): a compact JSON object. If it has long strings, only its
 /// [elided form](tidegate_filter::elision) stays in memory, and the object is read from a file.
@@ -29,11 +30,9 @@ impl<'a> StoredAttributes<'a> {
         self.elided.len() + long_bytes.map_or(0, <[u8]>::len)
     }
 
-    /// Starts reading the object into the page cache, for another thread.
-    pub(crate) fn start_caching(self) {
-        if let Some(long) = self.long {
-            long.get_bytes().start_caching();
-        }
+    /// Returns the object if it has long strings.
+    pub(crate) fn get_long_bytes(self) -> Option<StoredBytes<'a>> {
+        self.long.map(LongAttributes::get_bytes)
     }
 
     /// Returns whether the object differs from its elided form.

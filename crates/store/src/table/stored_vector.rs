@@ -66,11 +66,6 @@ impl<'a> StoredVector<'a> {
         self.bytes
     }
 
-    /// See [`StoredBytes::start_caching`].
-    pub(crate) fn start_caching(self) {
-        self.bytes.start_caching();
-    }
-
     /// Returns the exact distance from `query`.
     #[inline]
     pub fn compute_distance(self, query: &ExactQuery) -> f64 {

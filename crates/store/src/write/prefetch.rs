@@ -7,38 +7,48 @@ use tidegate_core::command::staged::StagedAction;
 use tidegate_core::command::{Operation, RowChanges};
 use tidegate_filter::Filter;
 
-use crate::Snapshot;
+use crate::disk::{DamagedRow, StoredBytes, run_disk_read};
+use crate::{Snapshot, TableView};
+
+/// Passes the fields that the updates and the conditional deletes of `changes` read to `visit`.
+fn visit_read_fields(table: TableView<'_>, changes: &RowChanges<'_>, visit: fn(StoredBytes<'_>)) {
+    let find_row = |id| table.get_row(table.find_by_id(id)?);
+    let updates = changes.base.updates.iter();
+    for row in updates.filter_map(|update| find_row(update.id)) {
+        visit(row.vector.get_stored_bytes());
+        row.attributes.get_long_bytes().into_iter().for_each(visit);
+    }
+    let filter = LazyCell::new(|| Filter::parse(changes.delete_if?).ok());
+    let deletes = changes.conditional_deletes.iter();
+    for row in deletes.filter_map(|id| find_row(id)) {
+        if let Some(bytes) = row.attributes.get_long_bytes()
+            && (filter.as_ref()).is_some_and(|filter| row.attributes.is_read_by(filter))
+        {
+            visit(bytes);
+        }
+    }
+}
 
 impl Snapshot {
+    /// Fails if an update or a conditional delete of `changes` needs a damaged record. It can block.
+    pub fn verify_changed_rows(
+        &self,
+        collection: &str,
+        changes: &RowChanges<'_>,
+    ) -> Result<(), DamagedRow> {
+        let Some(table) = self.find_table(collection) else {
+            return Ok(());
+        };
+        run_disk_read(|| visit_read_fields(table, changes, |bytes| bytes.visit(|_| ()))).map(drop)
+    }
+
     /// Starts reading into the page cache what applying `command` will read. It can block.
     pub fn prefetch_command(&self, command: &Command<'_>) {
         let Some(table) = self.find_table(command.collection) else {
             return;
         };
         let prefetch_changes = |changes: &RowChanges<'_>| {
-            let slots = changes
-                .base
-                .updates
-                .iter()
-                .filter_map(|update| table.find_by_id(update.id));
-            for row in slots.filter_map(|slot| table.get_row(slot)) {
-                row.vector.start_caching();
-                row.attributes.start_caching();
-            }
-            let slots = changes
-                .conditional_deletes
-                .iter()
-                .filter_map(|id| table.find_by_id(id));
-            let rows = slots.filter_map(|slot| table.get_row(slot));
-            let filter = LazyCell::new(|| Filter::parse(changes.delete_if?).ok());
-            for row in rows.filter(|row| row.attributes.has_long_strings()) {
-                if filter
-                    .as_ref()
-                    .is_some_and(|filter| row.attributes.is_read_by(filter))
-                {
-                    row.attributes.start_caching();
-                }
-            }
+            visit_read_fields(table, changes, |bytes| bytes.start_caching())
         };
         match &command.operation {
             Operation::ChangeRows { changes, .. }

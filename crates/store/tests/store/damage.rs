@@ -1,15 +1,23 @@
 //! Damaged records are never returned, and are repaired from a peer.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidegate_core::ClusterVersion;
-use tidegate_store::{Store, StoreOptions, VersionSource};
+use tidegate_core::command::{AttributeUpdate, ConditionalWrite, Operation};
+use tidegate_store::{Row, Store, StoreOptions, VersionSource};
 
 use crate::records::{LAYOUTS, check_restart, create_notes, list_paths, upsert_notes};
 use crate::support::*;
+
+const FIRST_ROW_UPDATE: AttributeUpdate<'_> = AttributeUpdate {
+    id: "0",
+    attributes: r#"{"label":1}"#,
+};
 
 fn create_source(peer: Arc<Store>) -> VersionSource {
     Box::new(move |collection, row| {
@@ -94,14 +102,18 @@ fn scrubbing_repairs_a_row_that_nothing_reads() {
 #[test]
 fn another_version_repairs_nothing_and_the_next_start_reports_the_damage() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [(store, writer), (peer, mut peer_writer)] = directories
+    let [(store, mut writer), (peer, mut peer_writer)] = directories
         .each_ref()
         .map(|directory| create_notes(directory.path(), ClusterVersion::V4, 20, LAYOUTS[1]));
     upsert_notes(&mut peer_writer, 0..1, 2, LAYOUTS[1]);
     store.start_scrubbing(create_source(peer)).unwrap();
     let (directory, expected) = (directories[0].path(), store.pin_latest().compute_digest());
     damage_first_row(directory);
-    assert!(catch_unwind(AssertUnwindSafe(|| store.pin_latest().compute_digest())).is_err());
+    let update = encode(Operation::ConditionalWrite(ConditionalWrite {
+        updates: [FIRST_ROW_UPDATE].into_iter().collect(),
+        ..ConditionalWrite::default()
+    }));
+    assert!(catch_unwind(AssertUnwindSafe(|| apply(&mut writer, &update))).is_err());
     drop((store, writer));
     let error = Store::open(directory, StoreOptions::default())
         .err()
@@ -117,4 +129,132 @@ fn another_version_repairs_nothing_and_the_next_start_reports_the_damage() {
         open_store(directory).0.pin_latest().compute_digest(),
         expected
     );
+}
+
+type AddressGetter = fn(Row<'_>) -> usize;
+
+/// Flips a bit of a field of the row `0` in memory, as faulty hardware does.
+fn flip_memory_bit(store: &Store, get_address: AddressGetter) {
+    let snapshot = store.pin_latest();
+    let table = snapshot.list_tables().next().unwrap();
+    let row = table.get_row(table.find_by_id("0").unwrap()).unwrap();
+    flip_bit(Path::new("/proc/self/mem"), get_address(row) as u64);
+}
+
+fn get_vector_address(row: Row<'_>) -> usize {
+    row.vector.read_bytes().as_ptr().addr()
+}
+
+fn get_long_string_address(row: Row<'_>) -> usize {
+    row.attributes.read().as_ptr().addr() + 20
+}
+
+fn get_elided_name_address(row: Row<'_>) -> usize {
+    row.attributes.get_elided().as_ptr().addr() + 2
+}
+
+#[test]
+fn a_checkpoint_refuses_a_row_with_records_that_has_changed_in_memory() {
+    let cases: [(_, AddressGetter, _); 7] = [
+        (LAYOUTS[0], get_vector_address, false),
+        (LAYOUTS[1], get_vector_address, false),
+        (LAYOUTS[4], get_long_string_address, false),
+        (LAYOUTS[4], get_elided_name_address, false),
+        // Each checkpoint compacts a small segment.
+        (LAYOUTS[0], get_elided_name_address, true),
+        (LAYOUTS[1], get_elided_name_address, true),
+        (LAYOUTS[1], get_vector_address, true),
+    ];
+    for (layout, get_address, is_saved) in cases {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut writer) = create_notes(directory.path(), ClusterVersion::V4, 20, layout);
+        let expected = store.pin_latest().compute_digest();
+        upsert_notes(&mut writer, u32::from(is_saved)..5, 2, layout);
+        flip_memory_bit(&store, get_address);
+        let error = writer.write_checkpoint(Vec::new()).unwrap_err();
+        assert!(
+            error.is_corruption() && error.to_string().contains(r#"row "0""#),
+            "{error}"
+        );
+        drop((store, writer));
+        let (store, _writer) = open_store(directory.path());
+        assert_eq!(store.pin_latest().compute_digest(), expected);
+    }
+}
+
+#[test]
+fn a_marked_start_computes_the_checksum_of_a_changed_record_and_a_checkpoint_keeps_it() {
+    /// XOR with the generator polynomial changes no CRC-32 that covers these bytes.
+    const CRC32_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xDB, 0x01];
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, marker) = (directory.path(), directory.path().join("damaged"));
+    let (store, writer) = create_notes(directory, ClusterVersion::V4, 20, LAYOUTS[0]);
+    let saved_checksum = writer.compute_checksum();
+    let path = &list_paths(directory, "records")[0];
+    let content = fs::read(path).unwrap();
+    let changed = Vec::from_iter((content.iter().zip(CRC32_POLYNOMIAL)).map(|(a, b)| a ^ b));
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&changed, 0).unwrap();
+    store.verify_records().unwrap_err();
+    let expected = store.pin_latest().compute_digest();
+    drop((store, writer));
+
+    fs::write(&marker, []).unwrap();
+    // A crash before the next checkpoint changes nothing.
+    drop(open_store(directory));
+    let (store, mut writer) = open_store(directory);
+    assert_ne!(writer.compute_checksum(), saved_checksum);
+    assert_eq!(store.pin_latest().compute_digest(), expected);
+    store.verify_records().unwrap_err();
+    write_due_checkpoints(&mut writer);
+    assert!(!marker.exists());
+    store.verify_records().unwrap();
+    check_restart(directory, writer);
+}
+
+#[test]
+fn the_only_copy_of_a_damaged_record_gets_a_placeholder_and_another_checksum() {
+    for layout in LAYOUTS {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        let (_, writer) = create_notes(directory, ClusterVersion::V4, 20, layout);
+        let saved_checksum = writer.compute_checksum();
+        drop(writer);
+        damage_first_row(directory);
+        fs::write(directory.join("damaged"), []).unwrap();
+        let (options, progress) = (StoreOptions::default(), Default::default());
+        let (store, mut writer) =
+            Store::open_with_placeholders(directory, options, &progress, |_, _| Ok(())).unwrap();
+        assert_ne!(writer.compute_checksum(), saved_checksum);
+        write_due_checkpoints(&mut writer);
+        store.verify_records().unwrap();
+        check_restart(directory, writer);
+    }
+}
+
+#[test]
+fn a_reader_outwaits_an_idle_writer_for_the_expiry_of_a_row_that_no_peer_has() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut writer) = create_notes(directory.path(), ClusterVersion::V4, 20, LAYOUTS[1]);
+    damage_first_row(directory.path());
+    let (sender, attempts) = std::sync::mpsc::channel();
+    let source = move |_, _: &Row<'_>| {
+        let _ = sender.send(());
+        Err(std::io::ErrorKind::NotFound.into())
+    };
+    store.start_scrubbing(Box::new(source)).unwrap();
+    let snapshot = store.pin_latest();
+    let reader = std::thread::spawn(move || snapshot.compute_digest());
+    // These attempts take longer than a stalled writer may.
+    for _ in 0..26 {
+        attempts.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+    assert!(store.is_waiting_for_repair());
+    upsert_notes(&mut writer, 0..1, 2, LAYOUTS[1]);
+    while !reader.is_finished() {
+        write_due_checkpoints(&mut writer);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(!directory.path().join("damaged").exists());
+    check_restart(directory.path(), writer);
 }

@@ -294,3 +294,29 @@ fn a_purge_erases_a_record_whose_slot_has_held_a_later_version() {
         assert!(!content.windows(10).any(|bytes| bytes == b"<001-0000>"));
     }
 }
+
+#[test]
+fn little_free_memory_makes_a_checkpoint_due_and_the_writer_wait_for_the_running_one() {
+    const LAYOUT: (usize, usize) = (4096, 0);
+    const ROWS_PER_MIB: u32 = 64;
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut writer) = create_notes(directory.path(), ClusterVersion::V4, 0, LAYOUT);
+    tidegate_store::disk::set_cache_bytes(80 << 20);
+    upsert_notes(&mut writer, 0..4 * ROWS_PER_MIB, 1, LAYOUT);
+    assert!(!writer.is_checkpoint_due());
+    upsert_notes(&mut writer, 0..ROWS_PER_MIB, 2, LAYOUT);
+    assert!(writer.is_checkpoint_due() && store.check_checkpoint_backlog().is_err());
+
+    // The first completion keeps the second checkpoint from running.
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    writer.start_checkpoint(Vec::new(), move |_| _ = receiver.recv());
+    writer.start_checkpoint(Vec::new(), drop);
+    upsert_notes(&mut writer, 0..9 * ROWS_PER_MIB, 3, LAYOUT);
+    let is_paused_early = writer.take_throttle_delay().is_some();
+    upsert_notes(&mut writer, 0..ROWS_PER_MIB, 4, LAYOUT);
+    let is_paused = (0..3).all(|_| writer.take_throttle_delay().is_some());
+    drop(sender);
+    assert!(!is_paused_early && is_paused);
+    writer.write_checkpoint(Vec::new()).unwrap();
+    assert_eq!(writer.take_throttle_delay(), None);
+}

@@ -197,7 +197,7 @@ impl Allocator {
     }
 
     /// Makes `extent` available. No batch may be open.
-    pub(super) fn free(&mut self, extent: Extent) {
+    pub fn free(&mut self, extent: Extent) {
         let (pages, freed) = PageState::from_extent(extent);
         for page in pages {
             let mut state = self.get_state(page);

@@ -1,5 +1,6 @@
 //! Finds and verifies the fields of a table that are in files.
 
+use std::borrow::Cow;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
@@ -8,7 +9,6 @@ use super::Slots;
 use super::external::{ExternalField, MAPPED_FLAG};
 use crate::disk::compute_checksum;
 use crate::file::{create_corruption_error, describe_read_error};
-use crate::pins::Pin;
 use crate::{Row, Slot};
 
 fn find_mapped_address(field: &ExternalField) -> Option<usize> {
@@ -31,28 +31,24 @@ impl Slots {
         fields.map(|field| find_mapped_address(field?))
     }
 
-    /// Reads the fields of `slot` from their files, not through the mappings, and fails if one is damaged.
-    pub fn verify_fields(&self, slot: Slot, pin: &Pin) -> io::Result<()> {
-        let row = self.get_row(slot.0, pin);
-        let fields = row.map(|row| self.memory.list_fields(slot.0, row.attributes.long));
-        let mut fields = fields.into_iter().flatten().flatten();
-        fields.try_for_each(|field| self.read_from_file(field).map(drop))
-    }
-
-    /// Returns the vector and the attributes of `row`, which is in `slot`, without a repair. A damaged
-    /// one is `None`.
-    pub fn read_intact_fields(&self, slot: Slot, row: &Row<'_>) -> [Option<Vec<u8>>; 2] {
+    /// Returns the vector and the attributes of `row`, which is in `slot`, or an error for a damaged
+    /// one. It reads the files, not their mappings, and starts no repair.
+    pub fn read_fields<'a>(&self, slot: Slot, row: &Row<'a>) -> [io::Result<Cow<'a, [u8]>>; 2] {
         let [vector, attributes] = self.memory.list_fields(slot.0, row.attributes.long);
-        let read_field = |field: &ExternalField| {
+        // A redirection can move the field between the two attempts.
+        let read_field = |field: &ExternalField| loop {
             // SAFETY: `row` borrows a pin that covers the version.
-            let heap_bytes = unsafe { field.get_bytes() }.get_heap_bytes();
-            heap_bytes
-                .map(<[u8]>::to_vec)
-                .or_else(|| self.read_from_file(field).ok()?)
+            if let Some(bytes) = unsafe { field.get_bytes() }.get_heap_bytes() {
+                return Ok(Cow::Borrowed(bytes));
+            }
+            if let Some(bytes) = self.read_from_file(field)? {
+                return Ok(Cow::Owned(bytes));
+            }
         };
+        let elided = row.attributes.get_elided().as_bytes();
         [
-            vector.map_or_else(|| Some(row.vector.read_bytes().into()), read_field),
-            attributes.map_or_else(|| Some(row.attributes.get_elided().into()), read_field),
+            vector.map_or_else(|| Ok(row.vector.read_bytes()), read_field),
+            attributes.map_or(Ok(elided.into()), read_field),
         ]
     }
 
