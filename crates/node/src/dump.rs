@@ -243,11 +243,8 @@ impl Dump {
         if self.source.log.list_members().len() > 1 {
             return Ok(self.run_phases(buffer));
         }
-        let (has_message, _) = run_disk_read(|| self.run_phases(buffer)).map_err(|DamagedRow| {
-            let message = "a row is damaged, and the node has no peer; delete or overwrite the row \
-                           that its log names";
-            Error::new(ErrorCode::FailedPrecondition, message)
-        })?;
+        let (has_message, _) =
+            run_disk_read(|| self.run_phases(buffer)).map_err(DamagedRow::to_sole_member_error)?;
         Ok(has_message)
     }
 

@@ -62,6 +62,11 @@ impl FairSemaphore {
     /// Takes `permit_count` permits, or all if that exceeds the capacity.
     async fn acquire(&self, collection: &str, permit_count: usize) -> SemaphorePermit<'_> {
         let _guard = self.waiters.lock(collection).await;
+        self.acquire_unqueued(permit_count).await
+    }
+
+    /// Like [`Self::acquire`], but passes the waiting requests of the caller's collection.
+    async fn acquire_unqueued(&self, permit_count: usize) -> SemaphorePermit<'_> {
         let permit = self
             .permits
             .acquire_many(permit_count.min(self.capacity) as u32);
@@ -154,6 +159,12 @@ impl WriteAdmission {
                 .await,
         )
     }
+
+    /// Like [`Self::admit_command`], for a holder of [`Self::long_scans`]. If each of its steps waited
+    /// for the first steps of all later scans, none of many concurrent ones would finish.
+    pub(super) async fn admit_scan_step(&self, cost: Duration) -> SemaphorePermit<'_> {
+        self.cost.acquire_unqueued(cost.as_micros() as usize).await
+    }
 }
 
 /// Returns the output of `admission`, or `OVERLOADED` once no time would remain for a proposal.
@@ -204,6 +215,23 @@ mod tests {
             admission.pace_write(&other_name, duration).await;
             assert_eq!(start.elapsed(), 2 * duration);
         });
+    }
+
+    #[test]
+    fn a_step_of_a_long_scan_waits_for_one_queued_command_of_its_collection() {
+        let admission = WriteAdmission::default();
+        let admit = || admission.admit_command("notes", MAX_COMMAND_COST).boxed();
+        let running = admit().now_or_never().unwrap();
+        let mut waiters = [(); 3].map(|()| admit());
+        for waiter in &mut waiters {
+            assert!(waiter.now_or_never().is_none());
+        }
+        let mut step = admission.admit_scan_step(MAX_COMMAND_COST).boxed();
+        assert!((&mut step).now_or_never().is_none());
+        drop(running);
+        assert!((&mut waiters[0]).now_or_never().is_some());
+        assert!((&mut waiters[1]).now_or_never().is_none());
+        assert!(step.now_or_never().is_some());
     }
 
     #[test]

@@ -287,6 +287,17 @@ impl LogNode {
         let admission = self
             .write_admission
             .admit_command(command.collection, command.operation.estimate_cost());
+        self.propose_after_admission(admission, command, write, backpressure)
+            .await
+    }
+
+    async fn propose_after_admission(
+        &self,
+        admission: impl Future,
+        command: &Command<'_>,
+        write: &PreparedWrite,
+        backpressure: Backpressure,
+    ) -> Result<CommandOutcome> {
         let _permit = wait_for_admission(write.deadline, admission).await?;
         // The commands that were admitted meanwhile can have raised the alarm.
         self.check_space(&write.command)?;
@@ -338,6 +349,18 @@ impl<'a> StagedWrite<'a> {
         Ok(outcome.await?.progress)
     }
 
+    /// The caller holds the lock for long scans of the collection.
+    async fn propose_scan_step(&self, budget: Duration) -> Result<StagingProgress> {
+        let (node, command) = (
+            self.node,
+            self.create_command(StagedAction::Prepare { budget }),
+        );
+        let admission = node.write_admission.admit_scan_step(budget);
+        let outcome =
+            node.propose_after_admission(admission, &command, self.write, Backpressure::Log);
+        Ok(outcome.await?.progress)
+    }
+
     /// Adds the parts of `changes`, and sends steps until the leader has no work left. Returns the
     /// number of parts, or `None` if the updated rows exceed `max_row_bytes`.
     async fn prepare_commit(&self, changes: &RowChanges<'_>) -> Result<Option<u32>> {
@@ -364,10 +387,14 @@ impl<'a> StagedWrite<'a> {
                 let lock = self.node.write_admission.long_scans.lock(self.collection);
                 scan_guard = Some(wait_for_admission(self.write.deadline, lock).await?);
             }
-            match self
-                .propose_action(StagedAction::Prepare { budget })
-                .await?
-            {
+            let progress = match is_long_scan && budget > MAX_UNCOUNTED_COST {
+                true => self.propose_scan_step(budget).await?,
+                false => {
+                    self.propose_action(StagedAction::Prepare { budget })
+                        .await?
+                }
+            };
+            match progress {
                 StagingProgress::Complete => return Ok(Some(parts.len() as u32)),
                 StagingProgress::RowsTooLarge => return Ok(None),
                 StagingProgress::Incomplete => budget = MAX_COMMAND_COST.min(8 * budget),
