@@ -285,18 +285,30 @@ class TidegateVectorStore(VectorStore):
 
     def _prepare_collection(self, session: Session, dimension: int) -> None:
         """Create the collection or check its metric, and add the text index if it needs one."""
+        # `update_collection` replaces all names, so it must not start from a stale list.
+        options: ReadOptions = {"consistency": "strong", "timeout_ms": 5000}
+        required_names = [] if self._search_mode == "vector" else [self._text_key]
         existing = None
         with _ignore_missing_collection():
-            existing = session.get_collection(self.collection, timeout_ms=5000)
+            existing = session.get_collection(self.collection, **options)
         settings = (dimension, self._metric or (existing.metric if existing else "cosine"))
         # A key with a scope cannot create a collection. With other settings, the call fails.
         if existing is None or (existing.dimension, existing.metric) != settings:
             vector_type: VectorType = existing.vector_type if existing else "float32"
-            metric = self._metric or "cosine"
-            session.create_collection(self.collection, dimension, metric, vector_type=vector_type)
-        names = existing.text_attributes if existing else ()
-        if self._search_mode != "vector" and self._text_key not in names:
-            session.update_collection(self.collection, text_attributes=[*names, self._text_key])
+            session.create_collection(
+                self.collection,
+                dimension,
+                self._metric or "cosine",
+                vector_type=vector_type,
+                text_attributes=required_names,
+            )
+            # If another client has created it first, it has that client's `text_attributes`.
+            existing = (
+                session.get_collection(self.collection, **options) if required_names else None
+            )
+        if existing and required_names and self._text_key not in existing.text_attributes:
+            names = [*existing.text_attributes, self._text_key]
+            session.update_collection(self.collection, text_attributes=names)
 
     def delete(
         self,
