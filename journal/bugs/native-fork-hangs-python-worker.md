@@ -1,22 +1,29 @@
-# Bug: under uWSGI's default fork, a worker with an inherited Python client can hang
+# Bug: after a fork without Python's hooks, a child with an inherited Python client can hang
 
 Status: open
 
 Found by the developer (a model) who fixed [inherited connections](uwsgi-worker-inherits-dead-connections.md). The
-script makes a request, holds the interpreter lock for 50 ms, and forks through `ctypes`, which skips Python's fork
-hooks as uWSGI does. The worker hangs before it calls the client. With `os.fork`, 100 of 100 workers write their row.
+script makes a request, holds the interpreter lock for 50 ms, and forks through `ctypes`. The child hangs before it calls the client.
+With `os.fork`, 100 of 100 children write their row. uWSGI is the only server that we know to fork in this way, and it is
+[fixed](uwsgi-worker-hangs-on-interpreter-lock.md), because the client can recognize its master.
 
-**Cause.** A thread of the client waits for the interpreter lock during the fork. The worker inherits that thread's
-request for the lock, but not the thread, and waits for it to take over.
+**Cause.** A thread of the client waits for the interpreter lock during the fork. The child inherits that thread's
+request for the lock, but not the thread, and waits for it to take over. CPython requires `PyOS_AfterFork_Child` after a fork, which such a program omits.
 
-**Why it is open.** No code of the client runs in the worker before the hang. uWSGI's `--lazy-apps` and
-`--py-call-uwsgi-fork-hooks` avoid it.
+**Attempts.** A program without Tidegate, whose only other thread sleeps for 10 ms in a loop, ran three times for each case on CPython 3.11.7.
+Each `pthread_atfork` handler ended the hang, but broke forks that work today, in the whole process:
 
-**No library with a thread can avoid it.** A script without Tidegate, whose only thread sleeps for 10 ms in a loop, hung in 5 of 5
-such forks on CPython 3.11.7. CPython requires `PyOS_AfterFork_Child` after a fork. Calling that from `pthread_atfork` would also run it for
-forks that do not hold the interpreter lock, such as those of native libraries. A client without threads could not hedge or keep
-connections alive between calls.
+| Handler | The script's fork | What it breaks |
+|---|---|---|
+| None | Hangs | |
+| `PyOS_AfterFork_Child` | Works | `os.fork` runs its hooks twice. A native library's child died of a fatal error in 2 of 3 runs. |
+| All three fork functions of CPython | Works | The same hooks run twice. A fork on a native thread crashes the parent. |
+| A Python callback that suspends the thread | Works | It needs the interpreter lock, so the process deadlocks if the holder waits for a native thread that forks. |
+
+**A fix can exist.** The child runs no code of the client before the hang, so the client must have no runnable thread between calls. Ending the streams
+after every call, as under uWSGI, would cost all programs a connection for each request. Otherwise the calling threads and event loops must drive the sockets
+themselves, which replaces `_connection.py`, `_stream.py` and `_task.py`. That was not built.
+
+**Workaround.** Fork with `os.fork`, call `PyOS_AfterFork_Child`, or first use the client in the child.
 
 **Test.** `tests/known_bugs/timing_dependent/native_fork_hangs_python_worker.py`, as an expected failure.
-
-**Checked.** An independent tester (a model) wrote the script without Tidegate anew, and 5 of 5 forks hung.

@@ -7,8 +7,7 @@ in the worker.
 
 **Fix.** Each entry point compares the process id, and runs the same handlers as the hook (`_fork.py`).
 
-Such a fork can also hang the interpreter, if any thread is waiting for the interpreter lock at that moment. That
-happens before the worker runs code of the client, so the client cannot repair it. uWSGI's `--lazy-apps` and
-`--py-call-uwsgi-fork-hooks` avoid it. The Rust client needs a Tokio runtime, which does not survive a fork.
+Such a fork can also hang the interpreter, which is [another bug](uwsgi-worker-hangs-on-interpreter-lock.md).
+The Rust client needs a Tokio runtime, which does not survive a fork.
 
 **Test.** `test_a_fork_without_hooks_is_detected_by_the_process_id`.

@@ -1,6 +1,6 @@
 """A worker hangs if it is forked without hooks while a client thread awaits the interpreter lock.
 
-The script calls fork(2) through ctypes, which skips Python's fork hooks as uWSGI does by default.
+The script calls fork(2) through ctypes, which skips Python's fork hooks, outside of uWSGI.
 --control uses os.fork, which runs them.
 """
 

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 from tidegate import _messages_pb2 as messages
 from tidegate import _routing as routing
 from tidegate._binding import ClusterBinding
-from tidegate._connection import Connection, Outcome
+from tidegate._connection import Connection, Outcome, is_any_stream_thread_running
 from tidegate._errors import ACCESS_CODES, TidegateError, create_argument_error
 from tidegate._fork import register_child_handler, reset_if_forked
 from tidegate._index_nodes import IndexNodes
@@ -24,6 +24,7 @@ _DISCOVERY_TIMEOUT_SECONDS = 5.0
 _MIN_PING_INTERVAL_SECONDS = 0.02
 _MAX_PING_INTERVAL_SECONDS = 1.0
 _REQUESTS_PER_PING = 8
+_THREAD_POLL_INTERVAL_SECONDS = 0.001
 _MIN_HEDGE_DELAY_SECONDS = 0.015
 _HEDGE_LATENCY_FACTOR = 3
 _HEDGE_STEP_FACTOR = 1.06
@@ -87,6 +88,13 @@ class Cluster:
             self._is_closed = True
         for member in self.members + self._index_nodes.members:
             member.connection.close()
+
+    def close_streams(self) -> bool:
+        """End the current streams, and return whether there were any. A request opens new ones."""
+        with self._lock:
+            connections = [item for item in self._connections if item.has_stream()]
+        _close_streams(connections)
+        return bool(connections)
 
     def record_request(self) -> None:
         """Count a new request toward the retry budget."""
@@ -332,6 +340,15 @@ def _close_streams(connections: Iterable[Connection]) -> None:
 
 
 _clusters: weakref.WeakSet[Cluster] = weakref.WeakSet()
+
+
+def stop_all_streams() -> None:
+    """End the streams of all clusters, and wait for their threads. No call may be running."""
+    while True:
+        open_clusters = [cluster for cluster in list(_clusters) if cluster.close_streams()]
+        if not open_clusters and not is_any_stream_thread_running():
+            return
+        time.sleep(_THREAD_POLL_INTERVAL_SECONDS)
 
 
 def _reset_inherited_clusters() -> None:

@@ -7,8 +7,10 @@ to the expected cluster.
 """
 
 import _thread
+import sys
 import threading
 import time
+import traceback
 from collections import deque
 from collections.abc import Callable
 from typing import TypeAlias
@@ -140,6 +142,10 @@ class Connection:
         with self._lock:
             self._is_closed = True
             self.close_stream()
+
+    def has_stream(self) -> bool:
+        """Return whether a stream has been started and has not ended."""
+        return self._stream is not None
 
     def close_stream(self) -> None:
         """End the current stream. A finalizer may call this on any thread, so it takes no lock."""
@@ -285,3 +291,12 @@ class Connection:
                 callback(TidegateError(ErrorCode.OUTCOME_UNKNOWN, message))
             else:
                 callback(create_unsent_error())
+
+
+def is_any_stream_thread_running() -> bool:
+    """Return whether the thread of any stream has Python code left to run, even after its end."""
+    return any(
+        frame.f_code is Connection._run_stream.__code__
+        for innermost_frame in sys._current_frames().values()
+        for frame, _ in traceback.walk_stack(innermost_frame)
+    )

@@ -14,6 +14,7 @@ from typing import Generic, Protocol, TypeVar
 from tidegate._cluster import Cluster
 from tidegate._fork import reset_if_forked
 from tidegate._token import TokenCell
+from tidegate._uwsgi import stop_threads_in_uwsgi_master
 
 T_co = TypeVar("T_co", covariant=True)
 T = TypeVar("T")
@@ -50,7 +51,7 @@ def run_task(task: Task[T], cluster: Cluster, token: TokenCell) -> T:
     reset_if_forked()
     wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
     context = Context(cluster, token, lambda: wakeups.put(None))
-    with contextlib.closing(task):
+    with stop_threads_in_uwsgi_master(cluster), contextlib.closing(task):
         while not isinstance(step := task.advance(context, time.monotonic()), Done):
             with contextlib.suppress(queue.Empty):
                 wakeups.get(timeout=max(step - time.monotonic(), 0))
@@ -68,7 +69,7 @@ async def run_task_async(task: Task[T], cluster: Cluster, token: TokenCell) -> T
             loop.call_soon_threadsafe(event.set)
 
     context = Context(cluster, token, wake_task)
-    with contextlib.closing(task):
+    with stop_threads_in_uwsgi_master(cluster), contextlib.closing(task):
         while not isinstance(step := task.advance(context, time.monotonic()), Done):
             timer = loop.call_later(step - time.monotonic(), event.set)
             try:
