@@ -11,6 +11,7 @@
 //! handshakes on the I/O threads would slow the answers further.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::future::{Future, poll_fn};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tidegate_scheduler::{WorkClass, watch_current_thread, yield_cpu};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -93,6 +94,10 @@ impl ThreadPool {
     /// Starts `thread_count` I/O threads, as many compute and bulk threads, and the handshake thread.
     pub(crate) fn start(thread_count: usize) -> io::Result<(Arc<Self>, ThreadPoolGuard)> {
         let mut stop_senders = Vec::new();
+        // A future keeps its timers when it moves to another runtime, and a timer panics if it is
+        // polled after its own has shut down. So the last thread to stop drops all runtimes,
+        // starting with the compute pools, whose workers poll until then.
+        let stopped_runtimes = Arc::<Mutex<VecDeque<Runtime>>>::default();
         let mut start_runtime = |builder: &mut Builder, name: String, index: Option<usize>| {
             let runtime = builder.enable_all().build()?;
             let handle = runtime.handle().clone();
@@ -102,12 +107,17 @@ impl ThreadPool {
                 Some(BULK_THREAD_INDEX) => WorkClass::Bulk,
                 _ => WorkClass::Interactive,
             };
+            let stopped_runtimes = Arc::clone(&stopped_runtimes);
             class.spawn_thread(&name, move || {
                 if index.is_some_and(|index| index < thread_count) {
                     watch_current_thread();
                 }
                 CURRENT_THREAD_INDEX.set(index);
                 runtime.block_on(stop_receiver).ok();
+                match index {
+                    None => stopped_runtimes.lock().push_front(runtime),
+                    Some(_) => stopped_runtimes.lock().push_back(runtime),
+                }
             })?;
             io::Result::Ok(handle)
         };
@@ -362,6 +372,20 @@ mod tests {
             sender.send(connection_pool.get_active_count()).unwrap();
         }));
         assert_eq!(receiver.await, Ok(2));
+    }
+
+    #[tokio::test]
+    async fn a_timer_of_another_thread_can_be_polled_while_the_pool_stops() {
+        let (pool, guard) = ThreadPool::start(1).unwrap();
+        let create_timer = async { [Box::pin(tokio::time::sleep(Duration::from_secs(3600)))] };
+        let [timer] = pool.io_threads[0].spawn(create_timer).await.unwrap();
+        let poll_timer = pool.bulk_io_handle.spawn(async move {
+            drop(guard);
+            // This thread is still in a poll when the other one stops.
+            std::thread::sleep(Duration::from_millis(200));
+            futures::FutureExt::now_or_never(timer)
+        });
+        assert_eq!(poll_timer.await.unwrap(), None);
     }
 
     #[tokio::test]
