@@ -56,6 +56,10 @@ def start_cluster(directory: Path, *extra_arguments: str) -> Iterator[RunningClu
             yield RunningCluster(json.loads(cluster_file.read_text())["nodes"])
         finally:
             process.terminate()
+            process.wait()
+            for path in directory.glob("*.log"):
+                log = path.read_text(errors="replace")
+                assert "panicked at" not in log, f"node {path.stem} panicked:\n{log}"
 
 
 @pytest.fixture(scope="session")

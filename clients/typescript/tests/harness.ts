@@ -73,11 +73,17 @@ export class TestCluster {
     return cluster;
   }
 
+  /** Fails if a node has panicked. Only the nodes of `cluster up` have log files. */
   async stop(): Promise<void> {
     for (const child of this.#processes) {
       if (child.kill()) await once(child, "exit");
     }
+    const logs = readdirSync(this.#directory)
+      .filter((name) => name.endsWith(".log"))
+      .map((name) => readFileSync(join(this.#directory, name), "utf8"));
     rmSync(this.#directory, { recursive: true, force: true });
+    for (const log of logs) assert.doesNotMatch(log, /panicked at/);
+    for (const child of this.#processes) assert.notEqual(child.signalCode, "SIGABRT");
   }
 
   async findLeader(): Promise<TestNode> {

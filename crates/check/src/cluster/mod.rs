@@ -69,7 +69,8 @@ impl ClusterOptions {
     }
 }
 
-/// A running cluster. Dropping it kills its processes and leaves its directory.
+/// A running cluster. Dropping it kills its processes and leaves its directory. In debug builds, the
+/// drop panics if [`stop`](Self::stop) fails.
 pub struct LocalCluster {
     /// The nodes, in the order of `cluster.json`: the log nodes, and then any index nodes.
     pub nodes: Vec<Node>,
@@ -79,6 +80,8 @@ pub struct LocalCluster {
     next_replica: u32,
     launcher: Option<Child>,
     reservation: PortReservation,
+    /// The directory of the nodes' logs, until `stop` has checked them.
+    log_directory: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -129,6 +132,7 @@ impl LocalCluster {
             replica_count: options.replica_count,
             next_replica: options.replica_count as u32,
             reservation,
+            log_directory: Some(directory.to_owned()),
         };
 
         let text = wait_until("cluster.json", async || {
@@ -175,6 +179,7 @@ impl LocalCluster {
             next_replica: replica_count as u32,
             launcher: None,
             reservation,
+            log_directory: Some(directory.to_owned()),
         })
     }
 
@@ -202,15 +207,21 @@ impl LocalCluster {
                     node.description.id
                 );
             }
-            let lines = log.lines().skip_while(|line| !line.contains("panicked at"));
-            let message = Vec::from_iter(lines.take(2)).join("\n");
-            ensure!(
-                message.is_empty(),
-                "node {} panicked:\n{message}",
-                node.description.id
-            );
+            check_no_panic(&node.description.id, &log)?;
         }
         Ok(())
+    }
+
+    /// Kills every process. The first call fails if any node, even a removed one, has logged a panic.
+    pub fn stop(&mut self) -> Result<()> {
+        self.nodes.clear();
+        if let Some(launcher) = &mut self.launcher
+            && let Ok(None) = launcher.try_wait()
+        {
+            let _ = kill(Pid::from_raw(launcher.id() as i32), Signal::SIGTERM);
+            let _ = launcher.wait();
+        }
+        (self.log_directory.take()).map_or(Ok(()), |directory| check_log_files(&directory))
     }
 
     /// Returns the index of a running node that reports itself as the leader, if there is one.
@@ -332,14 +343,29 @@ async fn check_health(node: &Node) -> Result<()> {
         .map(drop)
 }
 
+/// Fails if a `.log` file in `directory` records a panic.
+pub fn check_log_files(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory).with_context(|| format!("cannot list {directory:?}"))? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "log") {
+            let log = fs::read(&path)?;
+            let node_id = path.file_stem().unwrap_or_default().to_string_lossy();
+            check_no_panic(&node_id, &String::from_utf8_lossy(&log))?;
+        }
+    }
+    Ok(())
+}
+
+fn check_no_panic(node_id: &str, log: &str) -> Result<()> {
+    let lines = log.lines().skip_while(|line| !line.contains("panicked at"));
+    let message = Vec::from_iter(lines.take(2)).join("\n");
+    ensure!(message.is_empty(), "node {node_id} panicked:\n{message}");
+    Ok(())
+}
+
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        self.nodes.clear();
-        if let Some(launcher) = &mut self.launcher
-            && let Ok(None) = launcher.try_wait()
-        {
-            let _ = kill(Pid::from_raw(launcher.id() as i32), Signal::SIGTERM);
-            let _ = launcher.wait();
-        }
+        let result = self.stop();
+        debug_assert!(result.is_ok() || std::thread::panicking(), "{result:?}");
     }
 }

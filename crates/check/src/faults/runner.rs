@@ -150,8 +150,8 @@ pub async fn run_upgrade(
     let result = cluster
         .check_processes()
         .and(cluster.check_logs())
+        .and(cluster.stop())
         .and(result);
-    drop(cluster);
     Ok(Outcome {
         events,
         fault_counts,

@@ -54,6 +54,8 @@ pub fn start_logging(format: Option<LogFormat>) -> io::Result<LogFlusher> {
         let message = format!("thread '{name}' {panic}\n{backtrace}\n");
         let _ = panic_queue.as_ref().write_all(message.as_bytes());
         panic_queue.wait_until_written();
+        // Only release builds abort by themselves.
+        std::process::abort();
     }));
     Ok(LogFlusher(queue))
 }

@@ -1,13 +1,14 @@
 //! Runs the binary and talks to its nodes.
 
 use std::fs;
-use std::path::Path;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tidegate_check::cluster::PortReservation;
+use tidegate_check::cluster::{PortReservation, check_log_files};
 use tidegate_client::proto::Upsert;
 use tidegate_client::{Client, ClientOptions, ConnectionOptions, Metric, Route, Session};
 
@@ -57,13 +58,18 @@ pub fn expect_failure(command: &mut Command, expected: &str) {
     let output = command.output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(
-        !output.status.success() && message.contains(expected),
+        !output.status.success() && message.contains(expected) && !message.contains("panicked at"),
         "{message}"
     );
 }
 
-/// A background process. Dropping it sends SIGTERM, so that `cluster up` stops its nodes.
-pub struct Process(Child);
+/// A background process. Dropping it sends SIGTERM, so that `cluster up` stops its nodes. It then
+/// fails the test if the process or one of those nodes has panicked.
+pub struct Process {
+    child: Child,
+    /// The value of `--data-dir`, where `cluster up` puts the logs of its nodes.
+    data_directory: Option<PathBuf>,
+}
 
 impl Process {
     pub fn spawn(command: &mut Command) -> Self {
@@ -71,28 +77,46 @@ impl Process {
     }
 
     pub fn spawn_with_output(command: &mut Command, output: impl Into<Stdio>) -> Self {
-        Self(command.stdout(output).spawn().unwrap())
+        let mut arguments = command.get_args();
+        let data_directory = (arguments.find(|&argument| argument == "--data-dir"))
+            .and(arguments.next())
+            .map(|path| {
+                command
+                    .get_current_dir()
+                    .unwrap_or(Path::new(""))
+                    .join(path)
+            });
+        Self {
+            child: command.stdout(output).spawn().unwrap(),
+            data_directory,
+        }
     }
 
     pub fn is_running(&mut self) -> bool {
-        self.0.try_wait().unwrap().is_none()
+        self.child.try_wait().unwrap().is_none()
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         if self.is_running() {
             self.send_signal(signal);
         }
-        self.0.wait().unwrap()
+        self.child.wait().unwrap()
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.stop(Signal::TERM);
+        let status = self.stop(Signal::TERM);
+        if !std::thread::panicking() {
+            assert_ne!(status.signal(), Some(Signal::ABORT.as_raw()), "{status}");
+            if let Some(directory) = self.data_directory.as_ref().filter(|path| path.is_dir()) {
+                check_log_files(directory).unwrap();
+            }
+        }
     }
 }
 

@@ -85,8 +85,9 @@ impl Fixture {
 impl Drop for Fixture {
     /// The nodes' flush records apply to any node on their ports, until their directories are gone.
     fn drop(&mut self) {
-        self.cluster.nodes.clear();
+        let result = self.cluster.stop();
         let _ = std::fs::remove_dir_all(&self.directory);
+        assert!(result.is_ok() || std::thread::panicking(), "{result:?}");
     }
 }
 

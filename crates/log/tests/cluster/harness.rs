@@ -1,5 +1,8 @@
 //! A cluster of logs in one process, with real sockets and files.
 
+#[path = "../../../core/tests/support/panic_guard.rs"]
+mod panic_guard;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::fd::AsFd;
@@ -11,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidegate_core::command::{Operation, Upsert, Write};
-use tidegate_core::{CollectionSettings, Command, Metric, Result, Timestamp};
+use tidegate_core::{CollectionSettings, Command, ErrorCode, Metric, Result, Timestamp};
 use tidegate_log::{LogConfig, LogFaults, Member, ReplicatedLog};
 use tidegate_store::{Store, StoreOptions};
 use tokio::net::TcpListener;
@@ -156,6 +159,12 @@ impl Node {
         self.get_log().propose(command, deadline).await
     }
 
+    /// Asserts that an upsert enters no log. A write that only commits slowly gets `OUTCOME_UNKNOWN`.
+    pub async fn assert_upsert_is_refused(&self, id: &str) {
+        let error = self.try_upsert(id).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    }
+
     pub async fn add_member(&self, node: &Node) {
         let log = self.get_log();
         repeat_change(|| log.add_member(node.get_url()))
@@ -200,6 +209,7 @@ impl Drop for Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     directory: TempDir,
+    _panic_guard: panic_guard::PanicGuard,
 }
 
 impl Cluster {
@@ -214,6 +224,7 @@ impl Cluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             directory: tempfile::tempdir().unwrap(),
+            _panic_guard: panic_guard::PanicGuard::install(),
         };
         for replica in 0..node_count {
             cluster.add_node(replica).await;

@@ -1,5 +1,8 @@
 //! A node on a free port, and clients for it.
 
+#[path = "../../../core/tests/support/panic_guard.rs"]
+mod panic_guard;
+
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -25,6 +28,7 @@ pub struct TestNode {
     pub http: reqwest::Client,
     pub connection_options: ConnectionOptions,
     _directory: TempDir,
+    _panic_guard: panic_guard::PanicGuard,
 }
 
 pub struct Reply {
@@ -137,6 +141,7 @@ impl TestNode {
             .no_proxy()
             .tls_certs_only(Certificate::from_pem_bundle(authority).unwrap());
         Self {
+            _panic_guard: panic_guard::PanicGuard::install(),
             url: config.node.member.url.clone(),
             server: Server::start(listener, config).await.unwrap(),
             http: http.build().unwrap(),

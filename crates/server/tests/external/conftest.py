@@ -44,3 +44,6 @@ def start_cluster(tmp_path):
             return json.loads(cluster_file.read_text())["nodes"]
 
         yield start
+    for path in tmp_path.glob("*.log"):
+        log = path.read_text(errors="replace")
+        assert "panicked at" not in log, f"node {path.stem} panicked:\n{log}"

@@ -144,6 +144,10 @@ class LocalKubernetes:
     def stop_pods(self) -> None:
         for pod in self.started_pods:
             pod.stop()
+        # A panic aborts the node. A shell reports that as 128 plus the signal's number.
+        for pod in self.started_pods:
+            is_aborted = pod.process.returncode in (-signal.SIGABRT, 128 + signal.SIGABRT)
+            assert not is_aborted, f"the pod at {pod.address} aborted"
 
     def read_secret(self, name: str, key: str) -> str:
         return (self.directory / "secrets" / name / key).read_text()

@@ -1,5 +1,8 @@
 //! Log nodes that apply one list of batches, and copies that pull from them.
 
+#[path = "../../../core/tests/support/panic_guard.rs"]
+mod panic_guard;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -229,6 +232,7 @@ pub struct Cluster {
     reference_history: Subscription,
     log_nodes: Vec<LogNode>,
     directory: TempDir,
+    _panic_guard: panic_guard::PanicGuard,
 }
 
 impl Cluster {
@@ -263,6 +267,7 @@ impl Cluster {
             reference_history: store.subscribe(Arc::new(SilentListener)).0,
             log_nodes: (0..log_node_count).map(open_node).collect(),
             directory,
+            _panic_guard: panic_guard::PanicGuard::install(),
         };
         (0..log_node_count).for_each(|index| cluster.restart_publisher(index));
         cluster

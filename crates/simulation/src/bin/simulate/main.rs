@@ -85,6 +85,12 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    // A task that panics would otherwise end alone, and the run could pass.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
     let arguments = Arguments::parse();
     let has_passed = match arguments.seed_count {
         1 => {
