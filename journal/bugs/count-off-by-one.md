@@ -38,4 +38,11 @@ A replaced index cannot have supplied the image: an attribute index is replaced 
 A seeded test in one process compared counts of that filter with a model, from two threads on overloaded cores. It deleted by id and by filter, paused and delayed the indexer, purged,
 and varied the history and the size of merges. All 754,793 counts were right, through 166 restarts and 380 row differences.
 
+**A fourth examination**, by reading, found no cause. It covered the selection of a negated filter, a column's build beside inserts and merges, the reuse of slots under a pin,
+and the tester's recorder, which reads its clock before it sends. The record no longer exists. The wrong number equals that of the next state, whose write followed by only 0.6 ms.
+That is an unlikely coincidence, so an error in the record cannot be excluded, although none was found.
+
+**Assertions.** Every build aborts if a merge shows that a slot was removed from a run that lacks it, which is the suspected cause. Debug builds also assert that rows are inserted in order,
+and [compare every term and column byte with the rows](../../crates/index/src/attribute/verification.rs) whenever they load or save an index of up to 65,536 slots. A save follows each row difference.
+
 **Test.** `tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of that workload on a node. It has never failed.

@@ -56,6 +56,7 @@ class Node:
             else:
                 if request.HasField("count"):
                     response.count.receipt.served_by = self.node_id
+                    response.count.receipt.watermark = self.watermark
                 else:
                     self.writes.append(request.write)
                     response.write.commit_timestamp = 1

@@ -9,6 +9,7 @@ from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 
 from tidegate import Client, TidegateError
 from tidegate._call import MAX_REQUEST_BYTES
+from tidegate._token import _encode_token, _Token
 
 
 def test_retry_with_a_longer_frame_id_stays_within_the_limit(network: Network) -> None:
@@ -43,3 +44,14 @@ def test_old_request_id_is_renewed_only_if_no_copy_can_apply(
     with Client(URLS[0]) as client:
         client.create_session().delete("notes", ["a"], request_id=request_id, timeout_ms=TIMEOUT_MS)
     assert len({write.options.request_id for write in node.writes}) == expected_id_count
+
+
+def test_answer_before_the_token_is_refused(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    with Client(URLS[0]) as client:
+        session = client.create_session()
+        session.merge_token(_encode_token(_Token(7, 0, 9, [])))
+        with pytest.raises(TidegateError, match=r"UNAVAILABLE.*before the token"):
+            session.count("notes", timeout_ms=TIMEOUT_MS)
+        node.watermark = 9
+        assert session.count("notes", timeout_ms=TIMEOUT_MS).watermark == 9

@@ -326,12 +326,13 @@ impl Client {
         self.start_discovery_if_due();
         request.merge_tokens()?;
         let options = request.get_options_mut();
-        let minimum = if options.consistency() == Consistency::Strong {
-            Timestamp::MAX
-        } else if options.token.is_empty() {
-            Timestamp::ZERO
-        } else {
-            options.token.parse::<SessionToken>()?.get_timestamp()
+        let token_timestamp = match options.token.as_str() {
+            "" => Timestamp::ZERO,
+            token => token.parse::<SessionToken>()?.get_timestamp(),
+        };
+        let minimum = match options.consistency() {
+            Consistency::Strong => Timestamp::MAX,
+            _ => token_timestamp,
         };
         let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS);
         // As on the node itself, the default timeout of a caller's read bounds only waiting.
@@ -365,7 +366,7 @@ impl Client {
         if !is_deadline_strict {
             call.relax_deadline();
         }
-        call.run().await
+        check_watermark::<O>(call.run().await?, token_timestamp)
     }
 
     /// Sends a write, with a new `request_id` unless it has one. `timeout_ms` covers all attempts.
@@ -458,6 +459,21 @@ impl Client {
             status.and_then(|status| client.apply_status(status))
         });
     }
+}
+
+/// Returns `response`, or `UNAVAILABLE` if its watermark is below the sent token's `timestamp`.
+pub fn check_watermark<O: ReadOperation>(
+    mut response: O::Response,
+    timestamp: Timestamp,
+) -> Result<O::Response> {
+    let receipt = O::get_receipt_mut(&mut response);
+    if receipt.watermark < timestamp.0 {
+        return Err(Error::unavailable(format!(
+            "node {} answered at watermark {}, before the token's timestamp {}",
+            receipt.served_by, receipt.watermark, timestamp.0
+        )));
+    }
+    Ok(response)
 }
 
 /// Replaces the generated `request_id` of `request` by `new_id` if it could expire before the write

@@ -48,7 +48,7 @@ mod write_limit;
 mod write_share;
 
 pub use binding::ClusterBinding;
-pub use client::{Client, ClientOptions, ClientStatistics, Route};
+pub use client::{Client, ClientOptions, ClientStatistics, Route, check_watermark};
 pub use connection::{Connection, NodeHealth, PendingResponse};
 pub use endpoint::{
     ConnectionOptions, CredentialArgs, connect_channel, is_tls_url, open_channel, prefetch_address,

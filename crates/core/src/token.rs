@@ -229,6 +229,7 @@ impl SessionToken {
     ///
     /// The token must have passed [`Self::validate_positions`] in that epoch.
     pub fn advance(&mut self, issuer: ClusterTerm, timestamp: Timestamp) {
+        debug_assert_eq!(self.identity.cluster_id, issuer.identity.cluster_id);
         self.identity = issuer.identity;
         let term = issuer.term.max(self.get_term().term);
         self.extra_positions.clear();

@@ -235,6 +235,11 @@ impl<K: Clone + Hash + Ord, T> Collector<K, T> {
         self.best_ranks.get(key).is_some_and(|best| *best <= rank)
     }
 
+    /// Returns the first key that was kept among those equal to `key`.
+    pub fn find_accepted_key(&self, key: &K) -> Option<&K> {
+        self.best_ranks.get_key_value(key).map(|(key, _)| key)
+    }
+
     /// Returns whether one of the items has `key`.
     pub fn contains_key(&self, key: &K) -> bool {
         self.best_ranks.get(key).is_some_and(|&rank| {

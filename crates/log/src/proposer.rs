@@ -246,10 +246,21 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
 /// Answers `items` with their `results`. Those with one of `repeats` wait in a task of their own.
 fn complete_items(
     context: &Arc<Context>,
-    items: Vec<Pending>,
+    mut items: Vec<Pending>,
     results: CommandResults,
     mut repeats: Repeats,
 ) {
+    // Results are assigned by index, so one too few or too many would answer the wrong commands.
+    let command_count: usize = items.iter().map(|item| item.part.get_command_count()).sum();
+    if results.len() != command_count {
+        let message = format!(
+            "the log returned {} results for {command_count} commands",
+            results.len()
+        );
+        debug_assert!(false, "{message}");
+        let error = Error::outcome_unknown(message);
+        return items.iter_mut().for_each(|item| item.fail(error.clone()));
+    }
     let (mut results, mut end_index) = (results.into_iter(), 0);
     let (mut held_items, mut held_results, mut held_repeats) =
         (Vec::new(), Vec::new(), Repeats::new());

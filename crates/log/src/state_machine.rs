@@ -693,12 +693,27 @@ impl RaftStateMachine<Types> for StateMachine {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
-        let generation = self.generation;
-        let install = move |applier: &Applier| match data {
-            SnapshotData::Local => Err(io::Error::other("the snapshot has no rows")),
-            SnapshotData::Difference => applier.install_difference(generation),
-            SnapshotData::Files(directory) => applier.install_checkpoint(generation, &directory),
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let (generation, expected) = (self.generation, meta.last_log_id);
+        let install = move |applier: &Applier| {
+            match data {
+                SnapshotData::Local => Err(io::Error::other("the snapshot has no rows")),
+                SnapshotData::Difference => applier.install_difference(generation),
+                SnapshotData::Files(directory) => {
+                    applier.install_checkpoint(generation, &directory)
+                }
+            }?;
+            // Raft continues after `expected`, and would otherwise skip or repeat entries.
+            match applier.inner.lock().state.last_applied {
+                actual if actual == expected => Ok(()),
+                actual => Err(io::Error::other(format!(
+                    "the installed rows have log id {actual:?}, expected {expected:?}"
+                ))),
+            }
         };
         self.applier.run_blocking(install).await
     }

@@ -9,8 +9,9 @@ from numpy.typing import ArrayLike
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
-from tidegate._errors import create_argument_error
+from tidegate._errors import ErrorCode, TidegateError, create_argument_error
 from tidegate._json import encode_filter
+from tidegate._token import get_token_timestamp
 from tidegate._types import (
     BatchSearchResult,
     Collection,
@@ -36,6 +37,12 @@ def _create_call(
 
     def parse_response(response: messages.Response) -> tuple[T, str]:
         receipt = getattr(response, response.WhichOneof("body") or "search").receipt
+        if receipt.watermark < (token_timestamp := get_token_timestamp(message.token)):
+            raise TidegateError(
+                ErrorCode.UNAVAILABLE,
+                f"node {receipt.served_by} answered at watermark {receipt.watermark}, "
+                f"before the token's timestamp {token_timestamp}",
+            )
         return create_result(response, receipt.watermark, receipt.served_by), receipt.token
 
     encoding.set_read_options(message, options)

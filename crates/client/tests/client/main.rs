@@ -179,7 +179,10 @@ async fn session_token_covers_every_answer_and_never_decreases() {
         .next_behaviors
         .push(Behavior::Fail(not_found));
     session.read(create_search()).await.unwrap_err();
-    session.read(create_search()).await.unwrap();
+    // The node ignores the token, and answers at its older watermark.
+    let error = session.read(create_search()).await.unwrap_err();
+    assert!(error.message.contains("before the token's"), "{error}");
+    session.write(create_write(LONG_TIMEOUT_MS)).await.unwrap();
     assert_eq!(session.get_token(), create_token(WATERMARK + 5));
 
     let sent_tokens: Vec<_> = cluster.nodes[0]

@@ -142,6 +142,22 @@ impl Column {
         }
     }
 
+    /// Returns the bucket of `slot`, or `None` if it is beyond the column.
+    pub fn get_bucket(&self, slot: Slot) -> Option<u8> {
+        Some(self.buckets.get(slot.to_index())?.load(Ordering::Relaxed))
+    }
+
+    /// Returns the bucket that `term` alone gives a row. A row has the highest among its terms.
+    pub fn find_term_bucket(&self, term: &[u8]) -> u8 {
+        if term.starts_with(&self.field) {
+            (FIRST_VALUE_BUCKET + self.find_bucket_index(term)) as u8
+        } else if term.starts_with(&term::get_element_field(self.field)) {
+            ARRAY_BUCKET
+        } else {
+            MISSING_BUCKET
+        }
+    }
+
     fn find_bucket_index(&self, term: &[u8]) -> usize {
         self.boundaries
             .partition_point(|boundary| &boundary[..] <= term)

@@ -111,6 +111,7 @@ impl DerivedIndex for ManagedAttributeIndex {
         let runs = self
             .index
             .load_image(state, image, thread_pool, get_loaded_position)?;
+        self.index.debug_assert_matches_rows(image.table);
         let slots = (0..).map(Slot).zip(self.loaded_runs.get_or_init(|| runs));
         let loaded = slots.filter(|(_, number)| number.load(Ordering::Relaxed) != 0);
         self.context
@@ -120,6 +121,7 @@ impl DerivedIndex for ManagedAttributeIndex {
 
     fn save(&self, image: &mut ImageWriter<'_>) -> io::Result<()> {
         let table = image.get_table();
+        self.index.debug_assert_matches_rows(table);
         let min_position = image
             .get_unsaved_slots()
             .map_or(RowPosition::default(), |slots| {
@@ -137,6 +139,7 @@ impl DerivedIndex for ManagedAttributeIndex {
     }
 
     fn insert(&self, mut slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
+        debug_assert!(slots.is_sorted_by_key(|&slot| self.get_position(slot, table)));
         let (mut chunks, start_time) = (Vec::new(), Instant::now());
         while !slots.is_empty() {
             // Rows with one position must share a run.

@@ -32,6 +32,7 @@ mod term;
 #[cfg(test)]
 mod tests;
 mod value_summary;
+mod verification;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -52,6 +53,7 @@ pub(crate) use self::managed::ManagedAttributeIndex;
 use self::quantizer::Quantizer;
 pub(crate) use self::reader::{AttributeReader, Candidates, SCORED_ROWS_PER_HIT};
 use self::run::{Run, RunBuilder};
+use self::selection::Postings;
 pub(crate) use self::selection::Selection;
 use self::selector::Selector;
 
@@ -236,6 +238,12 @@ impl AttributeIndex {
                 .removed_slots
                 .extend(&state.removed_slots[dropped_slots.len()..]);
         }
+        // A stale row beside the new one in its slot would give the columns a wrong bucket.
+        assert_eq!(
+            Postings::from_rows(&run.run).range.len(),
+            merged_state.row_count,
+            "a slot was removed from a run that lacks it"
+        );
         run_states.splice(indexes.clone(), [merged_state]);
         let mut next_snapshot = AttributeSnapshot::clone(&self.published.load());
         next_snapshot.runs.splice(indexes, [Arc::new(run)]);

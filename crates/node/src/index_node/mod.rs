@@ -17,8 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use tidegate_client::ClusterBinding;
-use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
+use tidegate_client::{ClusterBinding, check_watermark};
+use tidegate_core::{Error, ErrorCode, Result, SessionToken, Timestamp, Watermark};
 use tidegate_proto::{
     OnLag, PullChangesRequest, PurgeNodeRequest, ReadOperation, WriteOperation, request, response,
 };
@@ -188,7 +188,7 @@ impl IndexNode {
                     };
                     log_node.wait_for_silence(connect_timeout).await;
                 };
-                tokio::select! {
+                let response = tokio::select! {
                     biased;
                     response = log_node.send(request) => response.map_err(hide_credential_error)?,
                     () = wait_for_timeout => {
@@ -197,7 +197,10 @@ impl IndexNode {
                     () = wait_for_failure, if requirements.on_lag == OnLag::Fail => {
                         return Err(Error::unavailable("the log node has stopped answering"));
                     }
-                }
+                };
+                let token = requirements.token.as_ref();
+                let timestamp = token.map_or(Timestamp::ZERO, SessionToken::get_timestamp);
+                check_watermark::<R>(response, timestamp)?
             };
             R::get_receipt_mut(&mut response)
                 .served_by

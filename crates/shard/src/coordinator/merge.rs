@@ -1,6 +1,9 @@
 //! Feeds the hits of shards and log nodes to a [`Collector`].
 
-use tidegate_core::RowKey;
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+
+use tidegate_core::{Error, Result, RowKey};
 use tidegate_index::collector::{Collector, Rank, ScoreScale};
 use tidegate_proto::Hit;
 
@@ -74,6 +77,37 @@ impl RoundHits {
     }
 }
 
+/// The version of a row. It is compared and hashed by `id` alone.
+#[derive(Clone, Eq)]
+struct HitKey {
+    id: String,
+    commit_timestamp: u64,
+}
+
+impl PartialEq for HitKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Ord for HitKey {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.id.cmp(&other.id)
+    }
+}
+
+impl PartialOrd for HitKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for HitKey {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id.hash(state);
+    }
+}
+
 /// The best hits so far, each with the first shard that returned it. With overlap, several shards can
 /// return the same version of a row.
 pub(super) struct MergedHits {
@@ -81,7 +115,8 @@ pub(super) struct MergedHits {
     k: usize,
     /// The only hits so far, and their shard. They are in order, so they skip the collector.
     only_part: Option<(Vec<Hit>, Option<u32>)>,
-    collector: Collector<String, (Hit, Option<u32>)>,
+    collector: Collector<HitKey, (Hit, Option<u32>)>,
+    has_conflicting_versions: bool,
 }
 
 impl MergedHits {
@@ -91,6 +126,7 @@ impl MergedHits {
             k,
             only_part: None,
             collector: Collector::new(k),
+            has_conflicting_versions: false,
         }
     }
 
@@ -113,8 +149,23 @@ impl MergedHits {
     fn collect_hits(&mut self, hits: Vec<Hit>, shard: Option<u32>, own_rows: &[RowKey]) {
         for mut hit in hits {
             let rank = rank_hit(self.scale, &hit, own_rows);
-            let id = std::mem::take(&mut hit.id);
-            self.collector.insert(rank, id, (hit, shard));
+            let key = HitKey {
+                id: std::mem::take(&mut hit.id),
+                commit_timestamp: hit.commit_timestamp,
+            };
+            self.has_conflicting_versions |= (self.collector.find_accepted_key(&key))
+                .is_some_and(|other| other.commit_timestamp != key.commit_timestamp);
+            self.collector.insert(rank, key, (hit, shard));
+        }
+    }
+
+    /// Fails if two nodes returned different versions of a row. At one watermark, one of them is wrong.
+    pub fn check_versions(&self) -> Result<()> {
+        match self.has_conflicting_versions {
+            true => Err(Error::unavailable(
+                "two nodes returned different versions of one row at the same watermark",
+            )),
+            false => Ok(()),
         }
     }
 
@@ -141,7 +192,7 @@ impl MergedHits {
         }
         let hits = self.collector.into_sorted_vec().into_iter();
         hits.map(|hit| Hit {
-            id: hit.key,
+            id: hit.key.id,
             ..hit.item.0
         })
         .collect()

@@ -401,6 +401,7 @@ impl DeduplicationWindow {
     /// Stores the outcome of a new `id`, which must be remembered at the outcome's timestamp.
     #[inline]
     pub fn insert(&mut self, id: RequestId, outcome: StoredOutcome) {
+        debug_assert_eq!(self.find(id), None, "the window has the request id");
         let entry = Entry::new(id.get_key(), outcome);
         let bucket_index = id.get_bucket_index();
         let bucket = self.buckets.entry(bucket_index).or_default();

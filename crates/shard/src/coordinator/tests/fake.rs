@@ -44,6 +44,8 @@ pub enum Behavior {
     Slow(Duration),
     /// Sheds the searches that arrive while this many are pending.
     Limited(usize),
+    /// Gives every hit this commit timestamp.
+    WrongVersion(Timestamp),
 }
 
 pub struct Request {
@@ -233,7 +235,11 @@ impl FakeLink {
         if !(floor..=watermark).contains(&Timestamp(query.watermark)) {
             return Err(build_refusal(watermark));
         }
-        self.state.lock().answer_subquery(target, &query)
+        let mut result = self.state.lock().answer_subquery(target, &query)?;
+        if let Behavior::WrongVersion(timestamp) = self.get_behavior() {
+            (result.hits.iter_mut()).for_each(|hit| hit.commit_timestamp = timestamp.0);
+        }
+        Ok(result)
     }
 }
 

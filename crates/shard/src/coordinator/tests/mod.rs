@@ -47,6 +47,27 @@ async fn hits_of_all_shards_are_merged_for_any_k() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hit_after_the_watermark_or_in_two_versions_fails_the_search() {
+    for (timestamp, own_rows) in [
+        (at_ms(NEWEST_MS + 1), Vec::new()),
+        (Timestamp(1), vec![RowKey::from_id("row-1")]),
+    ] {
+        // Under this placement, a log node returns the own row too.
+        let cluster = Cluster::start_by_neighborhood(2);
+        let request = Request {
+            own_rows,
+            ..Request::default()
+        };
+        search_and_check(&cluster, &request).await;
+        for shard in 0..2 {
+            cluster.set_shard_behavior(shard, Behavior::WrongVersion(timestamp));
+        }
+        let error = cluster.search(&request).await.err().unwrap();
+        assert!(error.code.is_retryable(), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn search_by_id_uses_the_stored_vector_and_leaves_the_row_out() {
     let cluster = Cluster::start_hashed(3);
     let request = Request {

@@ -48,6 +48,34 @@ fn compute_max_candidates(budget: Duration) -> usize {
     (budget.as_nanos() / SLOT_COST.as_nanos()).min(MAX_CANDIDATES as u128) as usize
 }
 
+/// Panics if a row of an earlier batch matches and is not among the `candidates` of an index. It
+/// tests only a range of slots that varies with the rows, so that debug builds keep their timing.
+fn assert_no_missing_match(table: &TableWriter, matcher: &FilterMatcher, candidates: &[Slot]) {
+    const MAX_TESTED_SLOT_COUNT: u32 = 2_048;
+    let mut budget = Duration::from_micros(500);
+    let slot_count = table.shared.slots.get_slot_count();
+    let start = table.checksum_sum as u32 % (slot_count.saturating_sub(MAX_TESTED_SLOT_COUNT) + 1);
+    let range = start..slot_count.min(start + MAX_TESTED_SLOT_COUNT);
+    let mut is_listed = vec![false; range.len()];
+    for slot in candidates.iter().chain(&table.inserted_slots) {
+        if range.contains(&slot.0) {
+            is_listed[(slot.0 - start) as usize] = true;
+        }
+    }
+    for slot in range.filter(|&slot| !is_listed[(slot - start) as usize] && table.is_live(slot)) {
+        let row = table.slots.get_row(slot).expect("the slot is live");
+        assert!(
+            row.attributes.is_read_by(matcher.get_filter())
+                || !matcher.matches(row.attributes, &mut budget),
+            "row {:?} matches the filter, but the index does not list it",
+            row.id
+        );
+        if budget.is_zero() {
+            return;
+        }
+    }
+}
+
 impl FilterScan {
     /// Starts with the candidates of an index if `budget` covers listing them, or else with every slot.
     pub fn start(
@@ -64,6 +92,9 @@ impl FilterScan {
             .iter()
             .filter(|_| filter.count_operands() <= MAX_INDEXED_OPERANDS)
             .find_map(|listener| listener.select_slots(table.collection.id, filter, max_count));
+        if let Some(candidates) = candidates.as_ref().filter(|_| cfg!(debug_assertions)) {
+            assert_no_missing_match(table, matcher, candidates);
+        }
         Self {
             untested_range: 0..if candidates.is_some() { 0 } else { slot_count },
             untested_slots: candidates.unwrap_or_default().into(),
