@@ -11,4 +11,4 @@ most 500 ms.
 **Fix.** openraft ties the lease to the election timeout, and cannot change either while it runs. A longer lease for all would delay the fallback
 election of every cluster. So a node [restarts Raft with a lease that fits the measured round trips](../decisions/log/peer-health.md).
 
-**Test.** `writes_and_strong_reads_succeed_at_round_trips_of_one_second` replaces the script.
+**Test.** `writes_and_strong_reads_succeed_at_round_trips_of_one_second`, and with the script's timeout `writes_commit_within_10_s_at_round_trips_of_1_s`.

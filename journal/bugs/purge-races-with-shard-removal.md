@@ -7,4 +7,4 @@ stops the dropped copies, which still write files meanwhile. A new copy likewise
 
 **Fix.** One lock covers both the change of the assignments and the deletion of directories.
 
-**Test.** None forces the interleaving, which needs a pause inside the node. The sharded fault runs purge during changes of the map.
+**Test.** `a_purge_deletes_no_directory_while_a_dropped_copy_is_stopping` suspends the change of the map while a copy stops.

@@ -18,4 +18,4 @@ Request ids expire by the clock and by the dropped ranges, which are unchanged. 
 
 **Cost.** In the script nearly every entry changes the clock, so timestamps advance at 0.00 times real time, until the fault ends or the clock has caught up.
 
-**Test.** `changes_between_two_clocks_add_time_only_below_version_4` replaces the script.
+**Test.** `changes_between_two_clocks_add_time_only_below_version_4`, and on a store `alternating_clocks_accelerate_timestamps_only_below_version_4`.

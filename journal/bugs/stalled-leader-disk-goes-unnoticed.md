@@ -11,4 +11,4 @@ Unflushed entries are cached without a bound.
 
 **Fix.** A node [watches its oldest pending flush](../decisions/log/peer-health.md). After 3 s it logs the stall, clears `is_voter` and hands over.
 
-**Test.** `a_leader_with_a_stalled_disk_reports_it_and_hands_over` replaces the script.
+**Test.** `a_leader_with_a_stalled_disk_reports_it_and_hands_over`, and with a blocked `fsync` `tests/known_bugs/fixed/stalled_leader_disk_goes_unnoticed.py`.

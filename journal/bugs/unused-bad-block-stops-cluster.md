@@ -23,4 +23,4 @@ behind the marked one, and the mark stays true when a power loss undoes later wr
 **Limit.** After a power loss, the block can hold an acknowledged frame, and nothing on the disk tells. The node then waits for a peer whose log covers
 its own, and `docs/reference/limits.md` has the case.
 
-**Test.** `an_orderly_close_shows_the_later_blocks_of_only_its_segment_to_be_unused` replaces the script.
+**Test.** `an_orderly_close_shows_the_later_blocks_of_only_its_segment_to_be_unused`, and on processes `tests/known_bugs/fixed/bad_block_after_last_frame_stops_cluster.py`.

@@ -85,6 +85,11 @@ fn the_leader_stays_when_all_links_are_slow() {
 }
 
 #[test]
+fn writes_commit_within_10_s_at_round_trips_of_1_s() {
+    assert_scenario_passes("very-slow-links", 3);
+}
+
+#[test]
 fn a_returning_follower_pulls_from_its_zone() {
     assert_scenario_passes("returning-follower", 5);
 }

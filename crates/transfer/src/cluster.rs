@@ -1,7 +1,7 @@
 //! The connection to the cluster, with a blocking interface for the threads that handle files.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Route};
@@ -12,6 +12,7 @@ use tidegate_proto::{
 };
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::connect_to_cluster;
@@ -166,8 +167,23 @@ pub(crate) async fn fetch_rows(
 /// All attempts that may apply share one `request_id`, so a late copy cannot overwrite a later batch.
 pub(crate) async fn write_with_retries(
     client: Client,
-    mut request: impl WriteOperation + Clone,
+    request: impl WriteOperation + Clone,
 ) -> tidegate_core::Result<WriteResponse> {
+    let send = move |request| {
+        let client = client.clone();
+        async move { client.write_bulk(request).await }
+    };
+    send_write_with_retries(request, send).await
+}
+
+async fn send_write_with_retries<W, F>(
+    mut request: W,
+    mut send: impl FnMut(W) -> F,
+) -> tidegate_core::Result<WriteResponse>
+where
+    W: WriteOperation + Clone,
+    F: Future<Output = tidegate_core::Result<WriteResponse>>,
+{
     loop {
         let options = request.get_options_mut();
         options.request_id = Uuid::now_v7().to_string();
@@ -175,8 +191,7 @@ pub(crate) async fn write_with_retries(
         let (started_at, mut call_count) = (Instant::now(), 0);
         let result = retry_until_timeout(|| {
             call_count += 1;
-            let (client, request) = (client.clone(), request.clone());
-            async move { client.write_bulk(request).await }
+            send(request.clone())
         })
         .await;
         // The only copy has expired in the queue of a slow link.
@@ -206,5 +221,45 @@ async fn retry_until_timeout<T, F: Future<Output = tidegate_core::Result<T>>>(
             delay_ms.unwrap_or(RETRY_INTERVAL_MS).into(),
         ))
         .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::Error;
+    use tidegate_proto::WriteRequest;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_sole_copy_that_expired_in_a_queue_gets_a_new_request_id() {
+        use ErrorCode::{OutcomeUnknown, RequestExpired};
+        // Each failure has its code and its delay in seconds. The next attempt succeeds.
+        for (failures, is_renewed) in [
+            (&[(RequestExpired, 130)][..], true),
+            (&[(RequestExpired, 1)], false),
+            (&[(OutcomeUnknown, 20), (RequestExpired, 130)], false),
+        ] {
+            let mut request_ids = Vec::new();
+            let send = |mut request: WriteRequest| {
+                let failure = failures.get(request_ids.len());
+                request_ids.push(request.get_options_mut().request_id.clone());
+                async move {
+                    let Some(&(code, delay_seconds)) = failure else {
+                        return Ok(WriteResponse::default());
+                    };
+                    tokio::time::sleep(Duration::from_secs(delay_seconds)).await;
+                    Err(Error::new(code, "scripted"))
+                }
+            };
+            let result = send_write_with_retries(WriteRequest::default(), send).await;
+            request_ids.dedup();
+            let expected = (is_renewed, 1 + usize::from(is_renewed));
+            assert_eq!(
+                (result.is_ok(), request_ids.len()),
+                expected,
+                "{failures:?}"
+            );
+        }
     }
 }

@@ -1,5 +1,7 @@
 # Review of the tests that the redesigns changed
 
+Several of the weaker tests below have [since been restored](vacuous-checks.md#tests-that-were-weaker-or-narrower).
+
 A developer (a model) who wrote none of these changes read every removed or changed line of a Rust test between 779815f8 and 26b0dbc9.
 Most follow a renamed interface. These changed a limit or the data:
 
@@ -69,7 +71,7 @@ So a purge probably needs over a hundred flushes in sequence; they were not coun
 ## Changes since the release candidate of 0.4.0
 
 Checked by a model that wrote none of them, by reading each difference. Tests that only gained cases, assertions, fields or arguments are not listed.
-[Its own three changes](tests-under-overload.md) and its restorations below have had no second reader.
+[Its own three changes](tests-under-overload.md) and its restorations below have had [a second reader](vacuous-checks.md#the-previous-reviewers-changes).
 
 ### Weaker, and restored
 

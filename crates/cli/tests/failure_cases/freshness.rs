@@ -139,13 +139,14 @@ async fn token_from_the_future_fails_and_moves_no_clock() -> Result<()> {
             matches!(reply.get_error_code(), Some("NOT_READY" | "INVALID_TOKEN")),
             "{reply:?}"
         );
-        client
-            .call(
-                Method::POST,
-                "/write",
-                json!({"deletes": format_ids([1]), "token": token}),
-            )
-            .await?;
+        // A write waits for no watermark, so it commits. Its token still covers the sent one.
+        let write = json!({"deletes": format_ids([1]), "token": token});
+        let commit = client.write(write).await?;
+        assert!(commit.timestamp < future.0);
+        assert_eq!(
+            commit.token.parse::<SessionToken>()?.get_timestamp(),
+            future
+        );
         assert!(client.delete_rows([2]).await?.timestamp < future.0);
     }
     Ok(())

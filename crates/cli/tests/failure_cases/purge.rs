@@ -183,8 +183,14 @@ async fn a_purge_through_a_lagging_replica_includes_a_new_member() -> Result<()>
     let delay = json!({"log_delay_ms": 1500});
     fixture.cluster.nodes[lagging].inject_faults(delay).await?;
     fixture.cluster.add_member(&new_node).await?;
-    let (is_success, output) = run_purge(&fixture.cluster.nodes[lagging])?;
-    assert!(!is_success || output.contains("r3: purged"), "{output}");
+    // A purge may fail while the replica lags, but none may succeed without the new member.
+    let output = wait_until("a successful purge", async || {
+        let (is_success, output) = run_purge(&fixture.cluster.nodes[lagging])?;
+        ensure!(is_success, "{output}");
+        Ok(output)
+    })
+    .await?;
+    assert!(output.contains("r3: purged"), "{output}");
     Ok(())
 }
 

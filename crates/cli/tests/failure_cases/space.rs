@@ -439,7 +439,7 @@ async fn queued_updates_that_grow_the_same_rows_enter_the_log_once() -> Result<(
     futures::future::try_join_all(bodies.into_iter().map(|body| client.write(body))).await?;
     let added_bytes = client.get_metric("tidegate_log_size_bytes").await? - initial_bytes;
     assert!(
-        added_bytes < 2.0 * request_bytes,
+        (0.5 * request_bytes..2.0 * request_bytes).contains(&added_bytes),
         "requests of {request_bytes} bytes added {added_bytes} bytes to the log"
     );
     Ok(())

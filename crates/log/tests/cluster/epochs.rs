@@ -142,7 +142,7 @@ async fn an_operator_chooses_between_branches_that_have_no_leader() {
         for node in nodes {
             node.wait_for_cause_text(BRANCH_CONFLICT_TEXT).await;
         }
-        assert!(nodes[1].try_upsert("a").await.is_err());
+        nodes[1].assert_upsert_is_refused("a").await;
         assert!(!nodes.iter().any(is_log_forked));
         let refusal = nodes[1].get_log().proceed_without([0].into()).await;
         assert!(refusal.unwrap_err().message.contains(BRANCH_CONFLICT_TEXT));

@@ -110,7 +110,7 @@ async fn an_old_disk_waits_for_the_seeds_of_its_peers() {
     cluster.nodes[2].config.seed_urls = cluster.list_urls();
     let nodes = &cluster.nodes;
     nodes[..3].iter().for_each(Node::start);
-    assert!(nodes[0].try_upsert("forked").await.is_err());
+    nodes[0].assert_upsert_is_refused("forked").await;
     nodes[0].wait_for_cause_text(&nodes[3].get_url()).await;
     nodes[1].stop();
     nodes[3].start();
@@ -642,6 +642,6 @@ async fn a_rebooted_node_waits_for_a_seed_that_was_an_alias_of_a_voter() {
     // The port stays bound, or a node of another test could take it and answer for the seed.
     tokio::spawn(async move { while listener.accept().await.is_ok() {} });
     reboot_nodes(&cluster.nodes);
-    assert!(cluster.nodes[0].try_upsert("b").await.is_err());
+    cluster.nodes[0].assert_upsert_is_refused("b").await;
     cluster.nodes[0].wait_for_cause_text(&alias_url).await;
 }

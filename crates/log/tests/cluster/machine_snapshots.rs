@@ -31,7 +31,7 @@ async fn assert_founders_wait_for_late_peers(mut cluster: Cluster, founder_count
     // The peers connect within this period, however long their start takes.
     restore_founders(&mut cluster, founder_count, TIMEOUT);
     let (founders, added) = cluster.nodes.split_at(founder_count);
-    assert!(founders[0].try_upsert("alone").await.is_err());
+    founders[0].assert_upsert_is_refused("alone").await;
     added.iter().for_each(Node::start);
     cluster.wait_until_converged().await;
     assert!(founders[0].has_row("late"));
@@ -56,7 +56,7 @@ async fn a_restored_sole_voter_waits_for_a_peer_that_has_connected_but_does_not_
     founder.block_peers(1..3);
     added.iter().for_each(Node::start);
     tokio::time::sleep(founder.config.peer_discovery_period).await;
-    assert!(founder.try_upsert("alone").await.is_err());
+    founder.assert_upsert_is_refused("alone").await;
     founder.wait_for_cause_text(&added[0].get_url()).await;
     founder.get_log().set_faults(LogFaults::default());
     cluster.wait_until_converged().await;

@@ -76,7 +76,7 @@ async fn only_nodes_with_the_cluster_secret_get_the_log() {
         node.erase_directory();
         node.config.cluster_secret = secret;
         node.start();
-        assert!(node.try_upsert("b").await.is_err());
+        node.assert_upsert_is_refused("b").await;
         assert_eq!(node.get_log().get_cluster_identity(), None);
     }
     let node = &mut cluster.nodes[2];

@@ -221,6 +221,8 @@ async fn a_rebooted_node_recovers_while_a_member_is_down() {
     nodes[1..].iter().for_each(Node::stop);
     nodes[1].erase_flush_record();
     nodes[1].start();
+    // Otherwise a slow write would count as the expected failure.
+    nodes[1].wait_for_cause_text("an answer from r2").await;
     nodes[0]
         .try_upsert("a")
         .await
@@ -335,7 +337,7 @@ async fn old_disks_of_an_abandoned_epoch_do_not_stop_the_node_with_the_newest_ep
     for node in nodes {
         node.wait_for_cause_text(BRANCH_CONFLICT_TEXT).await;
     }
-    assert!(nodes[0].try_upsert("a").await.is_err());
+    nodes[0].assert_upsert_is_refused("a").await;
     assert!(!nodes.iter().any(is_log_forked));
     nodes[..2].iter().for_each(Node::stop);
     nodes[..2].iter().for_each(Node::erase_directory);

@@ -77,14 +77,33 @@ async fn a_leader_that_shuts_down_keeps_its_writes_and_refuses_later_ones() {
     let deadline = Instant::now() + TIMEOUT;
     let write = log.propose(encode_write(&["a"], &[]), deadline);
     log.shutdown().await;
-    let is_acknowledged = write.await.is_ok();
+    let result = write.await;
     let late_write = log.propose(encode_write(&["b"], &[]), deadline);
     assert_eq!(late_write.await.unwrap_err().code, ErrorCode::Unavailable);
     drop(log);
     leader.stop();
     let successor = &cluster.nodes[cluster.order_by_leadership().await[0]];
     cluster.wait_until_converged().await;
-    assert!(successor.has_row("a") || !is_acknowledged);
+    // Load can depose the leader before the write commits.
+    match result.map_err(|error| error.code) {
+        Ok(_) => assert!(successor.has_row("a")),
+        Err(ErrorCode::Unavailable) => assert!(!successor.has_row("a")),
+        Err(code) => assert_eq!(code, ErrorCode::OutcomeUnknown),
+    }
+    assert!(!successor.has_row("b"));
+}
+
+#[tokio::test]
+async fn a_sole_voter_that_shuts_down_commits_its_queued_write() {
+    let cluster = Cluster::start_first_alone(1).await;
+    let (node, log) = (&cluster.nodes[0], cluster.nodes[0].get_log());
+    let write = log.propose(encode_write(&["a"], &[]), Instant::now() + TIMEOUT);
+    log.shutdown().await;
+    write.await.unwrap();
+    drop(log);
+    node.stop();
+    node.start();
+    wait_until("the row", || node.has_row("a")).await;
 }
 
 #[tokio::test]

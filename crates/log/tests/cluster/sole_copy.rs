@@ -107,7 +107,7 @@ async fn a_loss_that_only_the_flush_record_shows_survives_a_reboot() {
     roll_back_one_write(node).await;
     for _ in 0..2 {
         node.start();
-        assert!(node.try_upsert("d").await.is_err());
+        node.assert_upsert_is_refused("d").await;
         node.wait_for_cause_text("restore a backup").await;
         node.stop();
         node.erase_flush_record();

@@ -397,3 +397,72 @@ async fn fetch_layout(cluster: &ClusterView, layout: LayoutId) -> Result<Layout>
     let layout = Layout::decode(&answer??.layout);
     Ok(layout.unwrap_or_else(|error| tidegate_store::exit_on_uninterpretable_entry(error.message)))
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tidegate_shard::ShardCopy;
+
+    use super::*;
+    use crate::NodeRole;
+
+    fn create_hosting(directory: &tempfile::TempDir) -> Hosting {
+        let config = NodeConfig {
+            role: NodeRole::Index {
+                number: 0,
+                has_fixed_replica: true,
+            },
+            data_directory: directory.path().to_owned(),
+            member: Default::default(),
+            seed_urls: vec!["http://127.0.0.1:0".to_owned()],
+            thread_count: 1,
+            cluster_secret: None,
+            log_retention_bytes: None,
+            deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+            forwarding: Default::default(),
+            shard_api_key: None,
+        };
+        let cluster = ClusterView::new(
+            &config.seed_urls,
+            Arc::new(LinkSettings::new(&config, || 0)),
+            tidegate_log::RequiredVersion::open(directory.path()).unwrap(),
+            Arc::default(),
+        );
+        Hosting::new(&config, Arc::new(cluster)).unwrap()
+    }
+
+    /// The paused clock reaches a timeout only when no task can run and no file operation is pending.
+    #[tokio::test(start_paused = true)]
+    async fn a_purge_deletes_no_directory_while_a_dropped_copy_is_stopping() {
+        let directory = tempfile::tempdir().unwrap();
+        let hosting = create_hosting(&directory);
+        let create_map = |copies| ShardMap {
+            nodes: vec![tidegate_shard::IndexNode {
+                id: hosting.cluster.links.location.node_id.clone(),
+                copies,
+                ..Default::default()
+            }],
+            ..ShardMap::default()
+        };
+        let [key, old_key] = [1, 0].map(|layout| ShardKey { layout, shard: 0 });
+        let copy = ShardCopy {
+            key,
+            state: CopyState::Serving,
+            is_outgoing: false,
+        };
+        hosting.apply_map(&create_map(vec![copy]), false).await;
+        let old_directory = hosting.directory.join(format_directory_name(old_key));
+        fs::create_dir(&old_directory).unwrap();
+
+        let empty_map = create_map(Vec::new());
+        let mut change = Box::pin(hosting.apply_map(&empty_map, false));
+        assert!((&mut change).now_or_never().is_none() && hosting.find_copy(key).is_none());
+        let mut purge = Box::pin(hosting.purge_files(Timestamp::ZERO, Instant::now()));
+        let result = tokio::time::timeout(Duration::from_secs(1), &mut purge).await;
+        assert!(result.is_err() && old_directory.exists());
+
+        change.await;
+        purge.await.unwrap();
+        assert_eq!(fs::read_dir(&hosting.directory).unwrap().count(), 0);
+    }
+}

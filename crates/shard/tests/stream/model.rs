@@ -52,6 +52,7 @@ struct Simulation {
     /// Views that stay open while their copies go on.
     open_views: Vec<(ShardKey, ReadView)>,
     checked_view_count: usize,
+    checked_search_count: usize,
 }
 
 impl Simulation {
@@ -78,6 +79,7 @@ impl Simulation {
             old_files: BTreeMap::new(),
             open_views: Vec::new(),
             checked_view_count: 0,
+            checked_search_count: 0,
         }
     }
 
@@ -187,6 +189,7 @@ impl Simulation {
         else {
             return;
         };
+        self.checked_search_count += 1;
         rows.retain(|_, (_, _, attributes)| {
             filter
                 .as_ref()
@@ -267,6 +270,7 @@ async fn run_simulation(seed: u64) {
     assert!(
         traffic.snapshot_count > 0 && traffic.stream_bytes > 0 && simulation.checked_view_count > 0
     );
+    assert!(simulation.checked_search_count > 0);
     simulation.cluster.remove_copies().await;
 }
 

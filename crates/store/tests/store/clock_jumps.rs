@@ -228,3 +228,22 @@ fn an_outcome_query_without_a_first_result_is_refused() {
         replicas.apply_command(&upsert).unwrap();
     }
 }
+
+#[test]
+fn alternating_clocks_accelerate_timestamps_only_below_version_4() {
+    for (version, expected_seconds) in [(ClusterVersion::V3, 100..500), (ClusterVersion::V4, 0..1)]
+    {
+        let mut replicas = Replicas::new(version, 10 * MINUTE_MS);
+        let write = encode_upsert("a", 1, 2);
+        let timestamps = Vec::from_iter((0..200).map(|index| {
+            replicas.true_ms += 5;
+            replicas.clock_offset_ms = index % 2 * -5 * MINUTE_MS;
+            replicas.apply_command(&write).unwrap().to_unix_millis()
+        }));
+        let seconds = (timestamps[199] - timestamps[0]) / 1000;
+        assert!(
+            expected_seconds.contains(&seconds),
+            "{version:?}: {seconds}"
+        );
+    }
+}

@@ -1,12 +1,12 @@
 //! Scripted runs whose checks hold only while no thread stalls, and so need a simulated clock.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tidegate_core::Command;
 use tidegate_core::command::{Operation, Upsert, Write};
-use tidegate_log::{LogConfig, LogStatus, ReplicaId};
+use tidegate_log::{ClusterSecret, LogConfig, LogFaults, LogStatus, ReplicaId};
 
 use crate::RECOVERY_TIMEOUT;
 use crate::cluster::{Cluster, Nodes, get_host_name};
@@ -17,6 +17,9 @@ use crate::workload::start_workload;
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
 /// Well within the lease, so only the comparison with its peers reveals a slow leader.
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(60);
+/// With this delay, a reply arrives only when the default lease has ended.
+const VERY_SLOW_LINK_DELAY: Duration = Duration::from_millis(500);
+const VERY_SLOW_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const MISSED_WRITE_COUNT: usize = 18;
 
 /// A fault, and the expected reaction to it.
@@ -28,6 +31,8 @@ pub enum Scenario {
     SlowLeader,
     /// The leader stays when all links are slow.
     SlowLinks,
+    /// A write through each replica commits at round trips of 1 s.
+    VerySlowLinks,
     /// A follower gets most of the entries that it has missed from its zone, not from the leader.
     ReturningFollower,
 }
@@ -41,6 +46,7 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
         nodes.get_machine(replica).borrow_mut().configure = Some(|config| {
             config.member.zone = "one".into();
             config.retention_bytes = LogConfig::DEFAULT_RETENTION_BYTES;
+            config.cluster_secret = Some(ClusterSecret::new("0123456789abcdef").expect("16 bytes"));
         });
     }
     let history = Rc::new(RefCell::new(History::default()));
@@ -50,12 +56,12 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
     })?;
     let leader = get_status(&nodes, 0).leader.ok_or("there is no leader")?;
     let followers = Vec::from_iter(replicas.clone().filter(|&replica| replica != leader));
-    let delay_messages = |replica| {
+    let delay_messages = |replica, delay| {
         nodes
             .get_machine(replica)
             .borrow_mut()
             .log_faults
-            .peer_delay = SLOW_LINK_DELAY
+            .peer_delay = delay
     };
     match scenario {
         Scenario::PartitionedMinority => {
@@ -69,10 +75,19 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
             if node.log.is_cut_off() {
                 return Err("a follower that reaches the other followers is cut off".into());
             }
-            Ok(())
+            // A term that the minority raised without pre-votes reaches the leader only now.
+            let term = get_status(&nodes, leader).term;
+            for replica in replicas {
+                nodes.get_machine(replica).borrow_mut().log_faults = LogFaults::default();
+            }
+            cluster.run_for(OBSERVATION_PERIOD)?;
+            match get_status(&nodes, leader).term {
+                actual if actual == term => Ok(()),
+                actual => Err(format!("healing raised the term from {term} to {actual}").into()),
+            }
         }
         Scenario::SlowLeader => {
-            delay_messages(leader);
+            delay_messages(leader, SLOW_LINK_DELAY);
             cluster.run_until("the handover", RECOVERY_TIMEOUT, |nodes| {
                 let current = get_status(nodes, followers[0]).leader;
                 current.is_some_and(|current| current != leader)
@@ -80,8 +95,16 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
             check_term_is_stable(cluster, followers[0], &history)
         }
         Scenario::SlowLinks => {
-            replicas.for_each(delay_messages);
+            replicas.for_each(|replica| delay_messages(replica, SLOW_LINK_DELAY));
             check_term_is_stable(cluster, leader, &history)
+        }
+        Scenario::VerySlowLinks => {
+            workload.stop();
+            (replicas.clone()).for_each(|replica| delay_messages(replica, VERY_SLOW_LINK_DELAY));
+            cluster.run_for(VERY_SLOW_WRITE_TIMEOUT)?;
+            replicas
+                .into_iter()
+                .try_for_each(|replica| check_write_commits(cluster, replica))
         }
         Scenario::ReturningFollower => {
             workload.stop();
@@ -116,13 +139,29 @@ fn check_term_is_stable(
     Ok(())
 }
 
+/// Fails unless one attempt of a write through `replica` commits within [`VERY_SLOW_WRITE_TIMEOUT`].
+fn check_write_commits(cluster: &mut Cluster, replica: ReplicaId) -> turmoil::Result {
+    let node = cluster.nodes.get_node(replica).expect("the replica runs");
+    let is_committed = Rc::new(Cell::new(false));
+    let (log, is_acknowledged) = (node.log.clone(), is_committed.clone());
+    node.start_task(async move {
+        let deadline = Instant::now() + VERY_SLOW_WRITE_TIMEOUT;
+        let command = encode_write(&[replica.to_string()]);
+        is_acknowledged.set(log.propose(command.into(), deadline).await.is_ok());
+    });
+    cluster.run_until("a write", VERY_SLOW_WRITE_TIMEOUT, |_| is_committed.get())
+}
+
 fn check_follower_pulls_from_zone(
     cluster: &mut Cluster,
     leader: ReplicaId,
     follower: ReplicaId,
 ) -> turmoil::Result {
-    cluster.simulation.crash(get_host_name(follower));
-    cluster.nodes.get_machine(follower).borrow_mut().node = None;
+    let nodes = cluster.nodes.clone();
+    let get_machine = || nodes.get_machine(follower).borrow_mut();
+    // The follower is a slow relay of the first write, and then stops.
+    get_machine().log_faults.log_delivery_delay = Duration::from_secs(3600);
+    cluster.run_for(Duration::from_secs(1))?;
     let node = cluster.nodes.get_node(leader).expect("the leader runs");
     let mut missed_bytes = 0;
     for round in 0..MISSED_WRITE_COUNT {
@@ -137,6 +176,11 @@ fn check_follower_pulls_from_zone(
         cluster.run_until("a large write", RECOVERY_TIMEOUT, |_| {
             node.has_row(&format_large_id(round, 0))
         })?;
+        if round == 0 {
+            cluster.simulation.crash(get_host_name(follower));
+            let mut machine = get_machine();
+            (machine.node, machine.log_faults) = (None, LogFaults::default());
+        }
     }
     let initial_bytes = node.log.get_status().sent_bytes;
     cluster.simulation.bounce(get_host_name(follower));
@@ -156,7 +200,12 @@ fn format_large_id(round: usize, row: usize) -> String {
 
 /// Returns a write of about 500 KB.
 fn encode_large_write(round: usize) -> Vec<u8> {
-    let ids = Vec::from_iter((0..2000).map(|row| format_large_id(round, row)));
+    encode_write(&Vec::from_iter(
+        (0..2000).map(|row| format_large_id(round, row)),
+    ))
+}
+
+fn encode_write(ids: &[String]) -> Vec<u8> {
     let command = Command {
         request_id: None,
         collection: COLLECTION,

@@ -2,6 +2,7 @@
 
 mod recovery;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +18,11 @@ use crate::{Arguments, RECOVERY_TIMEOUT};
 
 /// Longer than an election timeout.
 const ELECTION_WAIT: Duration = Duration::from_secs(2);
+
+thread_local! {
+    /// The replicas whose addition a node has acknowledged, which proves that it has committed.
+    static ADDED_MEMBERS: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -187,6 +193,8 @@ impl FaultInjector {
             self.fault_count += 1;
         }
         if self.can_lose_all_disks {
+            // The flush records would show the rollback, and the cluster would wait for an operator.
+            self.apply_fault(cluster, Fault::PowerOffAll, 0)?;
             for replica in 0..cluster.nodes.get_count() {
                 self.apply_fault(cluster, Fault::RestartFromOldDisk, replica)?;
             }
@@ -200,7 +208,7 @@ impl FaultInjector {
     }
 
     /// Occasionally asks for the addition of a removable replica that does not vote, or of a learner
-    /// whose promotion the first faults have undone.
+    /// whose uncommitted promotion the first faults have undone.
     pub fn restore_members(&self, nodes: &Nodes) {
         let is_learner = |&member: &ReplicaId| {
             let node = nodes.get_node(member);
@@ -209,6 +217,7 @@ impl FaultInjector {
         let mut added_members = self.founder_count.max(self.removable_count)..nodes.get_count();
         if let Some(learner) = added_members.find(is_learner)
             && rand::random_bool(0.1)
+            && !ADDED_MEMBERS.with_borrow(|members| members.contains(&learner))
         {
             change_membership(nodes, learner, true);
         }
@@ -378,10 +387,11 @@ fn change_membership(nodes: &Nodes, member: ReplicaId, is_addition: bool) {
         nodes.list_urls().swap_remove(member as usize),
     );
     node.start_task(async move {
-        drop(match is_addition {
-            true => log.add_member(url).await,
-            false => log.remove_member(member).await,
-        });
+        if !is_addition {
+            drop(log.remove_member(member).await);
+        } else if log.add_member(url).await.is_ok() {
+            ADDED_MEMBERS.with_borrow_mut(|members| members.insert(member));
+        }
     });
 }
 
