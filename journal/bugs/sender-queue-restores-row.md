@@ -1,24 +1,23 @@
 # Bug: a write that flow control kept in its sender restores a deleted row
 
-Status: open
-
-It is accepted, and documented as [a limit](../../docs/reference/limits.md#indistinguishable-cases).
-
 Found by an independent tester of [the fix for queued writes](queued-write-restores-row.md) (a model). A gRPC caller sent 1,500 upserts of 8 kB without a `request_id` on a `Multiplex` stream to a paused node,
 and deleted their rows on another. After the pause, the node refused about the first 4 MiB and applied the rest. The official clients set a `request_id`.
 
-**Cause.** The rest was still in the caller's process, behind the stream's window. It reached the node's machine after the pause, and the [check of delayed writes](../decisions/log/delayed-writes.md) starts there.
-Full socket buffers and the limit of 1,024 streams can hold back other requests in the same way.
+**Cause.** The rest was still in the caller's process, behind the stream's window. It reached the node after the stream had run empty, so the [check of delayed writes](../decisions/log/delayed-writes.md) took it for new.
+No date can be right: a write that the caller creates while the stream drains has the same bytes at the same times, and the sender's queue has no bound.
 
-**Why a node cannot date it.** In A, the caller queues a write before the delete. In B, it creates the same write after the pause, while the stream drains. The node receives the same bytes at the same times.
-A must be refused, and B is an ordinary write. The sender's queue has no bound, so that holds for any time after the pause on a stream that stays busy.
+**Fix.** Once a stall has delayed 32 KiB of a stream, its later frames count as undated (`crates/server/src/grpc/sender_queue.rs`). The first of them with a write without a `request_id` ends the stream with `UNAVAILABLE`,
+and neither it nor a later one is applied. Other streams continue.
 
-| Considered, not built | Obstacle |
+| Rejected | Obstacle |
 |---|---|
-| Date a stream by the pause until it is idle | A busy stream would be [refused forever](pipelined-writes-refused-after-pause.md). |
-| Do so for a fixed time | A longer queue outlasts it, and ordinary writes are refused meanwhile. |
-| Close every connection after a stall | It is the only complete rule. Each stall of 200 ms, which load alone causes, would give all callers unknown outcomes, also those with a `request_id`. |
+| Date the stream by the pause until it is idle | A busy stream would be [refused forever](pipelined-writes-refused-after-pause.md). |
+| Do so for a fixed time | A longer queue outlasts it. |
+| End every stream after a stall | Load alone causes stalls, and callers with a `request_id` would lose their streams too. |
 
-The write is still the caller's: cancelling the stream discards it, as the script's control shows.
+**Costs.** Such a caller must open a new stream, possibly long after the stall. On a stream with undated frames, requests other than searches are decoded once more, of a write only its options. That was not measured.
 
-**Expected failure.** `tests/known_bugs/timing_dependent/sender_queue_restores_row.py`.
+**What remains.** By reading, other calls of an HTTP/2 connection can fill its socket buffers or its 1,024 streams, and so hold back a unary call, or a stream that has had little input. Closing the connection does not help a unary call,
+because a gRPC library sends a call that it has not started on its next connection, where it equals a new one. This is [a limit](../../docs/reference/limits.md#indistinguishable-cases).
+
+**Test.** `tests/known_bugs/fixed/sender_queue_restores_row.py` failed in 20 of 20 runs before the fix. The module's tests cover the rule.

@@ -17,6 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::cancellation::RunningReads;
 use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
 use super::pending::{Completion, PendingRequests};
+use super::sender_queue::check_undated_request;
 use crate::endpoint::OperationKind;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
 use crate::security::Caller;
@@ -60,11 +61,13 @@ static STAGING_FINDER: std::sync::LazyLock<memchr::memmem::Finder<'static>> =
         memchr::memmem::Finder::new(tidegate_core::command::restore::STAGING_PREFIX)
     });
 
-/// Returns the requests of the frame in `payload`, in groups.
+/// Returns the requests of the frame in `payload`, in groups. `is_undated` says that they may be
+/// older than its `received_at`.
 pub(super) fn split_frame(
     service: &Service,
     caller: &Caller,
     payload: Payload,
+    is_undated: bool,
 ) -> Result<Vec<RequestGroup>> {
     let received_at = payload.received_at;
     let (frame, reservation) = payload.into_parts();
@@ -118,6 +121,10 @@ pub(super) fn split_frame(
     wire::split_frame(&frame, add_request)
         .map_err(|error| Error::invalid_argument(format!("invalid RequestFrame: {error}")))?;
     check_element_count("RequestFrame", request_count)?;
+    if is_undated {
+        let mut requests = groups.iter().flat_map(|group| &group.requests);
+        requests.try_for_each(check_undated_request)?;
+    }
     Ok(groups)
 }
 

@@ -8,6 +8,7 @@ mod framing;
 mod health;
 mod multiplex;
 mod pending;
+mod sender_queue;
 mod standard_services;
 
 use std::convert::Infallible;

@@ -27,6 +27,7 @@ use super::create_trailers;
 use super::dispatch::{GroupQueue, RequestGroup, split_frame};
 use super::framing::{MessageReader, PREFIX_BYTES, WaitingStreams, create_prefix};
 use super::pending::{Completion, PendingRequests};
+use super::sender_queue::SenderQueue;
 use crate::payload::{BULK_PAYLOAD_BYTES, Payload};
 use crate::security::Caller;
 use crate::service::Service;
@@ -115,6 +116,7 @@ pub(super) struct MultiplexStream {
     max_request_bytes: usize,
     reader: MessageReader,
     backlog: Backlog,
+    sender_queue: SenderQueue,
     upload_reporter: Option<UploadReporter>,
     /// A bulk frame on its thread pool.
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
@@ -154,6 +156,7 @@ impl MultiplexStream {
             max_request_bytes,
             upload_reporter: reports_uploads.then(UploadReporter::default),
             backlog: Backlog::default(),
+            sender_queue: SenderQueue::default(),
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),
@@ -182,6 +185,17 @@ impl MultiplexStream {
         poll
     }
 
+    /// Returns whether the frame in `payload` may be older than its `received_at`.
+    fn record_frame(&mut self, payload: &Payload) -> bool {
+        let (clock, size_bytes) = (
+            self.service.node.get_arrival_clock(),
+            payload.as_slice().len(),
+        );
+        payload
+            .received_at
+            .is_some_and(|time| self.sender_queue.record_frame(clock, time, size_bytes))
+    }
+
     /// Queues the requests of every frame that has arrived, within the in-flight limits.
     fn read_requests(&mut self, context: &mut Context) -> Result<()> {
         while self.in_flight.count < MAX_IN_FLIGHT_COUNT
@@ -198,12 +212,14 @@ impl MultiplexStream {
                     Poll::Ready(Some(payload)) if payload.as_slice().len() > BULK_PAYLOAD_BYTES => {
                         let (service, caller) = (self.service.clone(), self.caller.clone());
                         let size_bytes = payload.as_slice().len();
-                        let split = move || split_frame(&service, &caller, payload);
+                        let is_undated = self.record_frame(&payload);
+                        let split = move || split_frame(&service, &caller, payload, is_undated);
                         self.splitting = Some(self.service.spawn_compute(size_bytes, split));
                         continue;
                     }
                     Poll::Ready(Some(payload)) => {
-                        split_frame(&self.service, &self.caller, payload)?
+                        let is_undated = self.record_frame(&payload);
+                        split_frame(&self.service, &self.caller, payload, is_undated)?
                     }
                     Poll::Ready(None) => {
                         self.outcome = Some(Ok(()));

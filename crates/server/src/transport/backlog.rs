@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::has_budget_remaining;
 
 /// Input of this size may have closed the TCP receive window, which starts at about twice that.
-const MIN_RECEIVE_WINDOW_BYTES: u64 = 32 << 10;
+pub(crate) const MIN_RECEIVE_WINDOW_BYTES: u64 = 32 << 10;
 
 /// The input that has been read since there last was none.
 #[derive(Default)]
