@@ -24,7 +24,7 @@ use tidegate_filter::Scope;
 use tidegate_index::ReadTarget;
 use tidegate_log::{ChecksumState, ReplicatedLog};
 use tidegate_proto::{
-    DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag,
+    CollectionNames, DumpHeader, DumpRequest, DumpResponse, DumpedCollection, IdListing, OnLag,
     VERSION_FINGERPRINT_BYTES, VersionListing,
 };
 use tidegate_store::difference::compute_fingerprint;
@@ -101,6 +101,7 @@ pub struct Dump {
     /// The aliases that the header may show.
     listed_aliases: HashSet<String>,
     scope: Option<Scope>,
+    key_collections: Option<CollectionNames>,
     has_listing: bool,
     has_versions: bool,
     collection_index: usize,
@@ -123,12 +124,13 @@ fn check_version_3_definition(collection: &Collection) -> Result<()> {
 
 impl LogNode {
     /// Starts a dump once this node satisfies the request's read options. A dump of all collections
-    /// has those with a name or an alias that `is_listed` accepts.
+    /// has those with a name or an alias in `key_collections`, if that is present.
     pub async fn start_dump(
         &self,
         request: DumpRequest,
-        is_listed: impl Fn(&str) -> bool,
+        key_collections: Option<&[String]>,
     ) -> Result<Dump> {
+        let is_listed = |name: &String| key_collections.is_none_or(|names| names.contains(name));
         let options = request.options.unwrap_or_default();
         let scope = Scope::parse_field(&options.scope)?;
         let mut requirements = ReadRequirements::parse(&options)?;
@@ -173,7 +175,7 @@ impl LogNode {
         let listed_aliases: HashSet<String> = snapshot
             .list_tables()
             .flat_map(|table| table.get_collection().aliases.clone())
-            .filter(|alias| is_listed(alias))
+            .filter(is_listed)
             .collect();
         let collections: Vec<_> = match name {
             None => snapshot
@@ -181,8 +183,7 @@ impl LogNode {
                 .filter(|table| !is_staging_name(&table.get_collection().name))
                 .filter(|table| {
                     let collection = table.get_collection();
-                    is_listed(&collection.name)
-                        || collection.aliases.iter().any(|alias| is_listed(alias))
+                    is_listed(&collection.name) || collection.aliases.iter().any(is_listed)
                 })
                 .map(get_id)
                 .collect(),
@@ -219,6 +220,9 @@ impl LogNode {
             collections: collections.into_iter().map(get_base).collect(),
             listed_aliases,
             scope,
+            key_collections: key_collections.map(|names| CollectionNames {
+                names: names.to_vec(),
+            }),
             has_listing: request.include_listing,
             has_versions: request.include_versions,
             collection_index: 0,
@@ -455,6 +459,7 @@ impl Dump {
             epoch: self.identity.epoch,
             has_listing: self.has_listing,
             has_versions: self.has_versions,
+            key_collections: self.key_collections.clone(),
             scope: self.scope.as_ref().map_or("", Scope::as_str).to_owned(),
             ..DumpHeader::default()
         }

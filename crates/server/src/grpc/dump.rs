@@ -37,9 +37,9 @@ pub(super) async fn serve_dump(service: Arc<Service>, caller: Caller, body: Body
                 limits.check_name(&request.collection)?;
             }
         }
-        let is_listed = |name: &str| limits.is_none_or(|limits| limits.allows_name(name));
+        let key_collections = limits.and_then(|limits| limits.get_collections());
         let node = service.node.get_log_node()?;
-        node.start_dump(request, is_listed).await
+        node.start_dump(request, key_collections).await
     };
     let dump = match start.await {
         Ok(dump) => dump,

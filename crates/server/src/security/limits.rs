@@ -30,6 +30,10 @@ impl KeyLimits {
         Error::new(ErrorCode::PermissionDenied, message)
     }
 
+    pub(crate) fn get_collections(&self) -> Option<&[String]> {
+        self.collections.as_deref()
+    }
+
     /// Returns whether the key may use the collection or alias called `name`.
     pub(crate) fn allows_name(&self, name: &str) -> bool {
         let names = self.collections.as_ref();

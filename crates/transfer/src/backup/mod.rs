@@ -133,6 +133,26 @@ impl ResumeState {
     }
 }
 
+/// Refuses a key that may not read all collections of the `earlier` segment, if there is one. A
+/// restore would take the others for deleted.
+fn check_key_collections(earlier: &DumpHeader, header: &DumpHeader) -> Result<()> {
+    if let Some(allowed) = header
+        .key_collections
+        .as_ref()
+        .filter(|_| earlier.has_versions)
+    {
+        let earlier_names = earlier.key_collections.as_ref().map(|list| &list.names);
+        ensure!(
+            earlier_names
+                .is_some_and(|names| names.iter().all(|name| allowed.names.contains(name))),
+            "the API key is limited to the collections {:?}, and that of the earlier backup could read others; \
+             use that key, or start a full backup",
+            allowed.names
+        );
+    }
+    Ok(())
+}
+
 struct BackupWriter {
     output: BackupOutput,
     /// The context of an error of `output`.
@@ -211,6 +231,7 @@ impl BackupWriter {
         reporter: &OutputReporter,
     ) -> Result<DumpHeader> {
         self.state.check_history(&dump.header)?;
+        check_key_collections(&self.versions.header, &dump.header)?;
         self.can_continue = dump.header.has_versions;
         if dump.header.has_versions {
             self.versions = VersionList::receive_from_dump(&mut dump, &mut self.versions)?;

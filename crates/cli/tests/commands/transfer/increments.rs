@@ -451,3 +451,34 @@ fn a_backup_by_a_scoped_key_is_no_base_for_another_scope_and_replaces_nothing() 
     server.run(&as_admin("backup full"));
     server.expect_failure(&as_tenant("backup refused --base full"), "has the scope");
 }
+
+#[test]
+fn increment_is_refused_for_a_key_with_fewer_collections_than_its_base() {
+    const ADMIN_KEY: &str = "admin-key-for-the-tests";
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::spawn(directory.path(), &[("TIDEGATE_ADMIN_KEY", ADMIN_KEY)]);
+    let with_key = |arguments: &str, key: &str| format!("{arguments} --api-key {}", key.trim());
+    wait_until(|| {
+        let mut command = server.create_command(&with_key("key list", ADMIN_KEY));
+        command.output().unwrap().status.success()
+    });
+    let [narrow, wide] = [
+        "narrow --collection a",
+        "wide --collection a --collection b",
+    ]
+    .map(|flags| {
+        server.run(&with_key(
+            &format!("key create {flags} --role read"),
+            ADMIN_KEY,
+        ))
+    });
+
+    server.run(&with_key("backup narrow", &narrow));
+    server.run(&with_key("backup same --base narrow", &narrow));
+    server.run(&with_key("backup wide --base same", &wide));
+    server.run(&with_key("backup all --base wide", ADMIN_KEY));
+    for base in ["wide", "all"] {
+        let arguments = with_key(&format!("backup refused --base {base}"), &narrow);
+        server.expect_failure(&arguments, "is limited to the collections");
+    }
+}
