@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
 
 use super::inventory::load_inventory;
@@ -181,7 +181,13 @@ pub(crate) struct Manifest {
 pub(crate) struct MetadataRecord {
     pub key: String,
     pub timestamp: Timestamp,
+    #[serde(serialize_with = "serialize_bytes")]
     pub value: Vec<u8>,
+}
+
+/// In postcard this equals the encoding of a sequence, which visits each byte of a staged part.
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 /// A collection and the commit timestamp of its last `rebuild` request.

@@ -355,7 +355,10 @@ impl Checkpointer {
         state.requests.lock().enable_checkpoints();
         let (sender, receiver) = mpsc::channel::<Task>();
         let run_jobs = move || receiver.into_iter().for_each(|run_job| run_job());
-        let thread = WorkClass::Ingest.spawn_thread("checkpoint", run_jobs)?;
+        // The thread is paced, but keeps the priority of the writer, which can wait for it.
+        let thread = std::thread::Builder::new()
+            .name("checkpoint".into())
+            .spawn(|| WorkClass::Ingest.run(run_jobs))?;
         let mut checkpointer = Self {
             path: path.to_owned(),
             options,

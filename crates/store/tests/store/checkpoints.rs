@@ -414,3 +414,18 @@ fn the_row_files_of_many_small_checkpoints_are_merged() {
     drop(writer);
     assert_eq!(compute_digest(&open_store(directory.path()).1), expected);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn checkpoints_are_paced_but_have_the_priority_of_the_writer() {
+    let get_nice = || rustix::process::getpriority_process(None).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let (_, mut writer) = open_store(directory.path());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    writer.start_checkpoint(Vec::new(), move |result| {
+        result.unwrap();
+        let is_paced = tidegate_scheduler::WorkClass::Ingest.is_current();
+        sender.send((get_nice(), is_paced)).unwrap();
+    });
+    assert_eq!(receiver.recv().unwrap(), (get_nice(), true));
+}
