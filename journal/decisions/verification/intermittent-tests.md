@@ -10,6 +10,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 |---|---|
 | Any run of `faults_quick`, with a violation in a text search or a count | [The save of a replaced index](../../bugs/replaced-index-saves-wrong-rows.md) |
 | `a_lagging_member_takes_no_state_from_an_undetected_fork` | [A purge on a deposed leader](../../bugs/deposed-leader-never-purges-log.md) |
+| `keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults` | [A state transfer waited for a starved thread](../../bugs/state-transfer-waits-for-starved-checkpoint.md) |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
 
@@ -27,6 +28,8 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `an_update_of_rows_with_many_values_fits_under_an_rlimit` | On half a core, the update outlasted the default `timeout_ms` of 5 s, and each attempt started again. The test is about memory. | The update has the `timeout_ms` of the test's client, 30 s. The memory limit and the data are the same. |
 | `a_forced_recovery_keeps_the_writes_of_a_learner_whose_directory_a_voter_gets`, and the test with the same setup | The lagging voter could stop before it had the learner's entry, so no remaining voter knew of a learner to ask. | The setup waits for that entry. |
 | `a_merged_token_reports_a_lost_write` | The write that should survive was lost too, 30 ms after the recovered log's end. Its only remaining node had served it and was killed, by inference before it had written the entry. | That node stops with SIGTERM, which saves what it has applied. So it does in the two other setups of this kind, in `guards.rs` and `shards.rs`. |
+| `a_repeat_of_each_command_gets_its_first_result_under_overload` | It required the message of a shed repeat, and got the first copy's. That is right once the overload ends: after the fault's 60 s, or while the peers' reports are 2 s old. The run took 73 s. | The fault outlasts the test, which waits for a shed repeat. Any other result fails it at once. |
+| `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | Once, the source was the leader. By reading, its request can reach a restarted node before any report of the follower, which then counts as down. 145 further runs did not reproduce it. | The leader reaches the node only after that report. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere
@@ -36,10 +39,21 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 
 ## Not fixed
 
-These runs of `faults_quick` broke no promise, but made no progress for 90 s. The tests were not changed.
+These runs of `faults_quick` broke no promise, but missed a limit of 90 s while they made progress. The tests were not changed.
+
+**A disk that other programs saturate.** An `fsync` of one byte took 0.24 to 0.55 s while the first two failed.
 
 | Test | Failure | What is known |
 |---|---|---|
-| `keeps_promises_through_interrupted_transfers` | Twice, its purge had no answer. | Other programs were writing to the disk, and a purge [needs many flushes in sequence](changed-tests.md#a-purge-on-a-saturated-disk). One passing purge took 32 s, probably because it waited for the 30 s lease of a killed receiver. |
-| `keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults` | Once, a node stayed in a state transfer whose rows it had applied. | It ran beside compilers, and left no logs. The only slow installation that was caught later was waiting for the disk in its checkpoint. A deadlock is not excluded. |
-| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits` | Once, its nine nodes never all answered within 2 s. | The run had less than one core, the workload's rate is fixed, and most reads timed out. The logs show late heartbeats and no hang. |
+| `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults`, and twice earlier `keeps_promises_through_interrupted_transfers` | The purge had no answer. | With every flush delayed by 300 ms it took 35 s, so about 110 flushes are in sequence. 45 of them rewrite the saved indexes. The lease of a killed receiver can add 30 s. |
+| `keeps_promises_at_768_dimensions_through_the_last_third_of_the_faults` | A node did not exit after SIGTERM. | With the same delay, a stop took about 20 s. Both tests passed then. No stack was taken, and the starved checkpoint thread may have contributed to both. |
+
+An independent tester of histories (a model) saw two state transfers of 74 and 86 s on that disk. Both finished, and both stacks showed the final checkpoint in `fdatasync`.
+An audit of the installation found no cycle of locks. Heartbeats go unanswered during it, because Raft queues them behind the purge of the log. `append_lock` adds no wait to that.
+
+**One core or less for nine nodes.** The workload's rate is fixed, and it runs on the nodes' cores at a higher priority than their searches.
+
+| Test | Failure | What is known |
+|---|---|---|
+| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits` | Its nodes were never all ready and responsive at once. | Alone on three cores it uses 62 s of CPU in 32 s. On 0.75 cores, 5 of 8 runs failed, also with their files in memory and the `ingest` threads at nice 0. |
+| `sharded_cluster_keeps_promises_through_crashes_and_partitions` | Once, beside another sharded run on two cores, the shard map did not settle. | Two layouts were trained in sequence as `maintenance`, at 10 to 35 s for each collection. |

@@ -102,7 +102,7 @@ async fn a_repeat_of_each_command_gets_its_first_result_under_overload() -> Resu
 
     // Node 0 has no backlog that names a collection, so it delays every command.
     for peer in &mut fixture.cluster.nodes[1..] {
-        peer.inject_faults(json!({"index_delay_ms": 60_000}))
+        peer.inject_faults(json!({"index_delay_ms": u32::MAX}))
             .await?;
     }
     fixture.clients[0].load_rows(0..1000).await?;
@@ -114,12 +114,17 @@ async fn a_repeat_of_each_command_gets_its_first_result_under_overload() -> Resu
     .await?;
 
     assert_eq!(send_commands().await?, timestamps);
-    let repeat = write_until_final(node, &refused_restore)
-        .await?
-        .unwrap_err();
-    assert_eq!(repeat.code, refusal.code);
-    assert!(repeat.message.contains("the first result"), "{repeat}");
-    Ok(())
+    // While the peers' reports are late, node 0 sees no overload, and logs the whole repeat.
+    wait_until("a repeat under overload", async || {
+        let repeat = write_until_final(node, &refused_restore)
+            .await?
+            .unwrap_err();
+        assert_eq!(repeat.code, refusal.code);
+        ensure!(repeat.message != refusal.message, "{repeat}");
+        assert!(repeat.message.contains("the first result"), "{repeat}");
+        Ok(())
+    })
+    .await
 }
 
 #[tokio::test]

@@ -260,7 +260,15 @@ async fn state_transfer_comes_from_a_follower_resumes_and_keeps_deletes() {
     leader.commit(encode_write(&["kept"], &["deleted"])).await;
     write_past_retention(&cluster, leader).await;
 
+    // The leader's request to catch up must not overtake the first report of the other follower.
+    leader.block_peers([order[2]]);
     laggard.start();
+    let has_report = || {
+        let mut reports = laggard.get_log().get_peer_reports().into_iter();
+        reports.any(|report| report.is_voter && report.member.replica as usize == order[1])
+    };
+    wait_until("a report of the follower", has_report).await;
+    leader.block_peers([]);
     let get_progress = || laggard.get_log().get_status().transfer;
     wait_until("a download", || get_progress().is_some()).await;
     let status = laggard.get_log().get_status();
