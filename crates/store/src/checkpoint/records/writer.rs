@@ -32,7 +32,8 @@ impl RecordFiles {
         pages.sort_unstable();
         pages.dedup();
         let parts = extents.iter().copied().zip((0..).map(Some)).collect();
-        let result = self.write_pages(directory, &pages, parts, cancellation, append_record);
+        let yield_cpu = || cancellation.yield_cpu();
+        let result = self.write_pages(directory, &pages, parts, yield_cpu, append_record);
         if result.is_err() {
             extents
                 .iter()
@@ -43,6 +44,8 @@ impl RecordFiles {
 
     /// Durably erases the free space of up to `max_page_count` pages from `first_page` on. Returns
     /// the page at which to continue, unless there was nothing to erase.
+    ///
+    /// It has no yield point, because the caller holds the lock that checkpoints need.
     pub fn erase_free_space(
         &mut self,
         directory: &Path,
@@ -51,18 +54,17 @@ impl RecordFiles {
     ) -> io::Result<Option<u32>> {
         let pages = self.allocator.unerased_pages.range(first_page..);
         let pages = Vec::from_iter(pages.take(max_page_count));
-        let cancellation = Cancellation::default();
-        self.write_pages(directory, &pages, Vec::new(), &cancellation, |_, _| {})?;
+        self.write_pages(directory, &pages, Vec::new(), || Ok(()), |_, _| {})?;
         Ok(pages.last().map(|page| page + 1))
     }
 
-    /// Writes `parts`, and zeros to the free space of `pages`.
+    /// Writes `parts`, and zeros to the free space of `pages`. Calls `yield_cpu` before each flushed group.
     fn write_pages(
         &mut self,
         directory: &Path,
         pages: &[u32],
         mut parts: Vec<Part>,
-        cancellation: &Cancellation,
+        yield_cpu: impl Fn() -> Result<(), StoreError>,
         mut append_record: impl FnMut(usize, &mut Vec<u8>),
     ) -> Result<(), StoreError> {
         for &page in pages {
@@ -85,7 +87,7 @@ impl RecordFiles {
             let group;
             (group, remaining) =
                 remaining.split_at(remaining.iter().take_while(is_in_group).count());
-            cancellation.yield_cpu()?;
+            yield_cpu()?;
             self.write_group(directory, group, &mut append_record)?;
         }
         for &page in pages {
@@ -150,5 +152,38 @@ impl RecordFiles {
             first_index = index + 1;
         }
         sync_file(file).map_err(add_path(&path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidegate_scheduler::{WorkClass, yield_cpu};
+
+    use super::*;
+
+    #[test]
+    fn erasing_free_space_has_no_yield_point() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut records) = (directory.path(), RecordFiles::default());
+        let extent = records.allocator.allocate(SizeClass::Pages(1));
+        let append_record = |_, buffer: &mut Vec<u8>| buffer.push(1);
+        records
+            .write_records(path, &[extent], &Cancellation::default(), append_record)
+            .unwrap();
+        records.allocator.free(extent);
+
+        // No other test uses this class. After a time slice, a yield point charges it.
+        let class = WorkClass::Bulk;
+        class.run(|| {
+            std::thread::sleep(Duration::from_millis(2));
+            let initial_cpu_time = class.get_cpu_time();
+            let next_page = records.erase_free_space(path, 0, 1).unwrap();
+            assert_eq!(next_page, Some(extent.page + 1));
+            assert_eq!(class.get_cpu_time(), initial_cpu_time);
+            yield_cpu();
+            assert!(class.get_cpu_time() > initial_cpu_time);
+        });
     }
 }
