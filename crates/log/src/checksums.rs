@@ -24,7 +24,7 @@ use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_store::{ChecksumHistory, ChecksumSample, Store};
 use tokio::sync::Notify;
 
@@ -235,7 +235,15 @@ impl Checksums {
 
 fn create_divergence_error() -> Error {
     let message = "the node's rows differ from those of the majority or from the saved ones";
+    create_serving_error(message)
+}
+
+/// Returns the `NOT_READY` of a node that must not serve its rows, and so has no watermark above 0.
+pub(crate) fn create_serving_error(message: impl Into<String>) -> Error {
+    const RETRY_AFTER_MS: std::ops::Range<u32> = 125..375;
     Error::new(ErrorCode::NotReady, message)
+        .with_watermark(Watermark::default())
+        .with_retry_after_ms(rand::random_range(RETRY_AFTER_MS))
 }
 
 impl ReplicatedLog {

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::{
-    BuildVersion, ClusterIdentity, ClusterTerm, ClusterVersion, Command, Error, ErrorCode, Result,
-    Timestamp,
+    BuildVersion, ClusterIdentity, ClusterTerm, ClusterVersion, Command, Error, Result, Timestamp,
 };
 use tidegate_store::{RequestState, StoreWriter};
 use tokio::sync::oneshot::error::RecvError;
@@ -17,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::arrival::{Arrival, ArrivalClock};
 use crate::batch::{BatchPart, CommandBatch};
+use crate::checksums::create_serving_error;
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
 use crate::faults::LogFaults;
@@ -300,7 +300,7 @@ impl ReplicatedLog {
     pub fn check_serving(&self) -> Result<()> {
         self.context.checksums.check_not_divergent()?;
         check_log_not_forked(&self.context)
-            .map_err(|_| Error::new(ErrorCode::NotReady, RecoveryCause::LogForked.to_string()))
+            .map_err(|_| create_serving_error(RecoveryCause::LogForked.to_string()))
     }
 
     /// Returns the interval of the applied rows. Call it after reading them.

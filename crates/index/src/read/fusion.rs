@@ -11,6 +11,8 @@ use super::text::list_own_slots;
 use super::view::Ranking;
 use crate::collector::{Collector, Rank, Ranked, ScoreScale};
 
+const RETRY_AFTER_MS: std::ops::Range<u32> = 10..30;
+
 /// Finds the rows of the `hits` that shards returned for the watermark of `table`.
 pub(super) fn resolve_shard_hits(
     hits: &[(String, f32)],
@@ -23,6 +25,7 @@ pub(super) fn resolve_shard_hits(
             let message = format!("a shard returned id {}, which this node lacks", quote(id));
             Error::new(ErrorCode::NotReady, message)
                 .with_watermark(Watermark(table.get_timestamp()))
+                .with_retry_after_ms(rand::random_range(RETRY_AFTER_MS))
         })?;
         let rank = Rank::from_score(scale, *score, query.own_rows.contains(&RowKey::from_id(id)));
         Ok(Ranked {

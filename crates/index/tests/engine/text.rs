@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use tidegate_core::command::Operation;
-use tidegate_core::{IndexKind, Metric, RowKey};
+use tidegate_core::{ErrorCode, IndexKind, Metric, RowKey};
 use tidegate_filter::Filter;
 use tidegate_index::{IndexSet, ReadTarget, ReadView, SearchQuery, TextQuery};
 
@@ -205,4 +205,24 @@ fn own_rows_win_ties_in_the_tail_and_in_the_index() {
         search_numbers(&open_text_view(&fixture), &query),
         [500, 999]
     );
+}
+
+#[test]
+fn an_unknown_hit_of_a_shard_is_refused_with_a_watermark_and_a_retry_delay() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+    set_text_attributes(&mut fixture, &["body"]);
+    let (text, row) = (
+        TextQuery::parse("refund", None).unwrap(),
+        create_row(0, "{}".to_owned()),
+    );
+    let query = SearchQuery {
+        text: Some(&text),
+        vector_hits: Some(&[("unknown".to_owned(), 1.0)]),
+        ..build_query(&row.vector, 1)
+    };
+    let view = open_text_view(&fixture);
+    let error = view.search(&query).err().unwrap();
+    assert_eq!(error.code, ErrorCode::NotReady);
+    assert_eq!(error.watermark, Some(view.get_watermark()));
+    assert!(error.retry_after_ms.is_some());
 }

@@ -198,16 +198,16 @@ impl<S: GateSource> Gate<S> {
         open_view: impl FnOnce(Timestamp) -> Result<(View, Watermark), Watermark>,
         confirmed: Option<Timestamp>,
     ) -> Result<Result<(View, Watermark), NotReadyReason>> {
-        let mut required = Timestamp::ZERO;
-        if let Some(token) = &requirements.token {
-            match self.source.check_token(token) {
-                Ok(()) => required = token.get_timestamp(),
-                Err(error) if error.code == ErrorCode::NotReady => {
-                    return Ok(Err(NotReadyReason::UnknownToken));
-                }
-                Err(error) => return Err(error),
-            }
+        let token = requirements.token.as_ref();
+        let is_token_known = || match token.map(|token| self.source.check_token(token)) {
+            Some(Err(error)) if error.code == ErrorCode::NotReady => Ok(false),
+            Some(Err(error)) => Err(error),
+            Some(Ok(())) | None => Ok(true),
+        };
+        if !is_token_known()? {
+            return Ok(Err(NotReadyReason::UnknownToken));
         }
+        let mut required = token.map_or(Timestamp::ZERO, SessionToken::get_timestamp);
         let floor = match confirmed {
             None if !requirements.is_strong => {
                 self.source.get_freshness_floor(requirements.max_staleness)
@@ -238,8 +238,8 @@ impl<S: GateSource> Gate<S> {
             "view at {watermark} was opened for {required}"
         );
         // An epoch that invalidates the token may have begun since the first check.
-        if let Some(token) = &requirements.token {
-            self.source.check_token(token)?;
+        if !is_token_known()? {
+            return Ok(Err(NotReadyReason::UnknownToken));
         }
         Ok(Ok((view, watermark)))
     }

@@ -25,6 +25,8 @@ struct State {
     commit_position: Option<u64>,
     confirmation_delay: Duration,
     version_floor: Option<u64>,
+    /// Whether it knows no token, as a divergent node.
+    is_divergent: bool,
 }
 
 #[derive(Clone)]
@@ -67,6 +69,9 @@ impl GateSource for FakeReplica {
     }
 
     fn check_token(&self, token: &SessionToken) -> Result<()> {
+        if self.0.0.lock().is_divergent {
+            return Err(Error::new(ErrorCode::NotReady, "divergent"));
+        }
         token.validate_cluster(IDENTITY.cluster_id)
     }
 
@@ -365,4 +370,15 @@ async fn a_filter_needs_a_watermark_that_covers_the_cluster_version() {
             "version_floor {version_floor:?}, has_filter {has_filter}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_becomes_unknown_while_the_view_opens_is_treated_as_lag() {
+    let (gate, replica) = create_gate();
+    let requirements = ReadRequirements::parse(&build_options(1000, OnLag::Auto)).unwrap();
+    let open_view = |minimum| {
+        replica.0.0.lock().is_divergent = true;
+        replica.open_view((), minimum)
+    };
+    assert_eq!(gate.try_admit(&requirements, open_view), Ok(None));
 }

@@ -5,6 +5,8 @@ mod execution;
 mod framed;
 mod rows;
 mod search;
+#[cfg(test)]
+mod tests;
 mod version;
 
 use std::sync::Arc;
@@ -247,10 +249,10 @@ pub(crate) fn build_no_cluster_error(watermark: Watermark) -> Error {
 }
 
 fn build_not_ready_error(message: &str, watermark: Watermark) -> Error {
-    const RETRY_AFTER_MS: u32 = 250;
+    const RETRY_AFTER_MS: std::ops::Range<u32> = 125..375;
     Error::new(ErrorCode::NotReady, message)
         .with_watermark(watermark)
-        .with_retry_after_ms(RETRY_AFTER_MS)
+        .with_retry_after_ms(rand::random_range(RETRY_AFTER_MS))
 }
 
 impl<S> Reader<S> {

@@ -8,6 +8,7 @@ use super::ApiRouter;
 use super::call::Call;
 use super::error::HttpResult;
 use super::json::Json;
+use crate::security::convert_lag_error;
 
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(purge_deleted_data))
@@ -34,7 +35,8 @@ struct NodePurgeResult {
     responses((status = OK, description = "Each node's result", body = PurgeResponse)))]
 async fn purge_deleted_data(mut call: Call) -> HttpResult<Json<PurgeResponse>> {
     call.check_admin_request().await?;
-    let results = call.service.node.get_log_node()?.purge_cluster().await?;
+    let results = call.service.node.get_log_node()?.purge_cluster().await;
+    let results = results.map_err(|error| convert_lag_error(error, false))?;
     let nodes = Vec::from_iter(
         results
             .into_iter()

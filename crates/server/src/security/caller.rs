@@ -196,7 +196,7 @@ pub(crate) fn has_stored_key(authorization: Option<&[u8]>) -> bool {
 }
 
 /// Only a read can get `NOT_READY`.
-fn convert_lag_error(error: Error, is_read: bool) -> Error {
+pub(crate) fn convert_lag_error(error: Error, is_read: bool) -> Error {
     match error.code {
         ErrorCode::NotReady if !is_read => Error::unavailable(error.message),
         _ => error,

@@ -12,7 +12,9 @@ mod stored_keys;
 mod tls;
 
 pub(crate) use audit::AuditRecord;
-pub(crate) use caller::{Authenticator, Caller, get_authorization, has_stored_key};
+pub(crate) use caller::{
+    Authenticator, Caller, convert_lag_error, get_authorization, has_stored_key,
+};
 pub use credentials::Credentials;
 pub(crate) use keys::Role;
 pub use keys::{ApiKeys, InvalidSecret, Secret};

@@ -20,3 +20,13 @@ async fn an_index_backlog_that_all_replicas_have_leaves_them_ready() {
         .expect_error(503, "NOT_READY", &[]);
     node.wait_until_ready().await;
 }
+
+#[tokio::test]
+async fn a_purge_without_a_leader_is_unavailable() {
+    let node =
+        TestNode::start_with(|config| config.node.seed_urls = vec![config.node.member.url.clone()])
+            .await;
+    node.post("/v1/cluster/purge", json!({}))
+        .await
+        .expect_error(503, "UNAVAILABLE", &["no leader"]);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidegate_core::{
-    ClusterIdentity, ClusterTerm, ClusterVersion, Result, RowKey, Timestamp, Watermark,
+    ClusterIdentity, ClusterTerm, ClusterVersion, ErrorCode, Result, RowKey, Timestamp, Watermark,
 };
 use tidegate_index::ReadTarget;
 use tidegate_proto::OnLag;
@@ -16,7 +16,7 @@ use super::{MAX_INLINE_SEARCHES, RETRY_AFTER_MS};
 use crate::Node;
 use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::node::dispatch;
-use crate::reads::build_no_cluster_error;
+use crate::reads::{build_no_cluster_error, build_not_ready_error};
 use crate::sharded::build_refusal;
 
 /// What the answer to an admitted search must satisfy.
@@ -81,7 +81,10 @@ impl Admission {
             let source = node.reader.gate.get_source();
             // Every subquery is answered in this epoch, so the token must be valid in it.
             if let Some(token) = &requirements.token {
-                source.check_token(token)?;
+                source.check_token(token).map_err(|error| match error.code {
+                    ErrorCode::NotReady => build_not_ready_error(&error.message, admitted),
+                    _ => error,
+                })?;
             }
             (find_minimum(source, requirements, admitted), source.get_watermark())
         });
@@ -212,4 +215,37 @@ fn find_minimum(
         .as_ref()
         .map(|token| token.get_timestamp());
     floor.min(admitted.0).max(token.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::SessionToken;
+    use tidegate_proto::ReadOptions;
+
+    use super::*;
+    use crate::reads::tests::{assert_complete_refusal, start_node};
+
+    #[tokio::test]
+    async fn a_token_of_an_unknown_epoch_gets_a_watermark_and_a_retry_delay() {
+        let directory = tempfile::tempdir().unwrap();
+        let node = start_node(directory.path()).await;
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let mut identity = loop {
+            if let Some(identity) = node.replica.log.get_cluster_identity() {
+                break identity;
+            }
+            assert!(Instant::now() < deadline, "the node has no cluster");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        };
+        // A confirmation of the commit timestamp would make the token invalid.
+        node.shutdown().await;
+        identity.epoch += 1;
+        let options = ReadOptions {
+            token: SessionToken::new(identity, Timestamp(1)).encode(),
+            ..ReadOptions::default()
+        };
+        let requirements = ReadRequirements::parse(&options).unwrap();
+        let admission = Admission::new(&Node::Log(node), &requirements, Watermark(Timestamp(1)));
+        assert_complete_refusal(&admission.err().unwrap());
+    }
 }
