@@ -8,6 +8,8 @@ which occupied the apply thread for 4.5 s.
 
 **Fix.** The running scan passes the queue of its collection, so its steps alternate with the other commands.
 
+**Limit.** With three replicas of a debug build on four cores, 76 to 741 deletes committed in each of five runs. In three runs where index training took those cores, still none did.
+
 **Cost.** While a long scan runs, the other costly writes of its collection get one turn for each of its steps.
 
 **Test.** `a_step_of_a_long_scan_waits_for_one_queued_command_of_its_collection`.

@@ -14,6 +14,9 @@ That holds for the log, for state transfers and for the copies of shards.
 The updates of another node's entries may also copy only a quarter of the free memory in each second, and at least 16 MiB. A lagging index skips ahead once its expired
 versions take an eighth of the memory.
 
+**Result.** The original case caught up without an abort, in one run on busy cores. An emptied node with a declared limit of 400 MiB that received 118,000 rows of 768 dimensions
+peaked at 333 and 417 MiB before (release build), and at 162 and 179 MiB after (debug build).
+
 **Limit.** One write is applied whole, so a replica needs the memory for the largest one.
 
 **Cost.** With under 1 GiB free, a node writes smaller checkpoints, and its writes can wait for the disk. Its index may serve nothing until it has caught up.
