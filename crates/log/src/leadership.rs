@@ -17,7 +17,7 @@ use crate::health::{NodeHealth, get_sustained_health, is_only_local_disk_stalled
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::raft_types::LogId;
 use crate::status::PeerReport;
-use crate::view::is_quorum;
+use crate::view::{AcknowledgementTracker, is_quorum};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A successor has been heard from this recently.
@@ -140,12 +140,14 @@ pub(crate) async fn resign_when_stalled(context: &Context, consensus: &Consensus
     let mut unreachable_check_count: u32 = 0;
     let mut ping_senders = BTreeSet::new();
     let mut commit_monitor = CommitMonitor::default();
+    let mut acknowledgements = AcknowledgementTracker::default();
     loop {
         let watermarks = iter_candidates(context).map(|peer| peer.report.watermark.0);
         let applied_elsewhere = watermarks.max().unwrap_or(Timestamp::ZERO);
         tokio::time::sleep(CHECK_INTERVAL).await;
         let is_apply_slow = context.store.get_applied_timestamp() < applied_elsewhere;
-        let acknowledged_at = consensus.raft.metrics().borrow_watched().last_quorum_acked;
+        let acknowledged_at =
+            acknowledgements.observe_metrics(&consensus.raft.metrics().borrow_watched());
         let peers = context.health.list_peer_healths().into_values();
         let best_round_trip = peers.filter_map(|peer| peer.quorum_round_trip).min();
         let max_age = MAX_ACKNOWLEDGEMENT_AGE + 2 * best_round_trip.unwrap_or_default();

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant, RaftMetrics};
+use openraft::{Instant, RaftMetrics, TokioInstant};
 
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{find_report_url, report_fork};
 use crate::markers::{MARKER_RETRY_INTERVAL, Marker};
-use crate::raft_types::{StoredMembership, Types};
+use crate::raft_types::{StoredMembership, Types, Vote};
 use crate::status::RecoveryCause;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
 
@@ -46,6 +46,33 @@ impl ClusterView {
 
     pub(crate) fn is_voter(&self, replica: ReplicaId) -> bool {
         self.membership.voter_ids().any(|voter| voter == replica)
+    }
+}
+
+/// Tracks when a quorum has last acknowledged this node as its leader.
+#[derive(Default)]
+pub(crate) struct AcknowledgementTracker {
+    /// The vote of a leadership that has no acknowledgement, and when it was first observed.
+    election: Option<(Vote, TokioInstant)>,
+}
+
+impl AcknowledgementTracker {
+    /// Returns `None` unless this node leads. Its election counts as the first acknowledgement.
+    pub(crate) fn observe_metrics(&mut self, metrics: &RaftMetrics<Types>) -> Option<TokioInstant> {
+        let previous = self.election.take();
+        if !metrics.state.is_leader() {
+            return None;
+        }
+        if metrics.membership_config.voter_ids().eq([metrics.id]) {
+            return Some(TokioInstant::now());
+        }
+        if let Some(time) = metrics.last_quorum_acked {
+            return Some(*time);
+        }
+        let election = previous
+            .filter(|(vote, _)| *vote == metrics.vote)
+            .unwrap_or_else(|| (metrics.vote, TokioInstant::now()));
+        Some(self.election.insert(election).1)
     }
 }
 
@@ -96,6 +123,7 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
     let mut role_changes = raft.server_metrics();
     let mut refresh = tokio::time::interval(REFRESH_INTERVAL);
     refresh.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut acknowledgements = AcknowledgementTracker::default();
     loop {
         let is_running = tokio::select! {
             changed = role_changes.changed() => changed.is_ok(),
@@ -122,6 +150,7 @@ pub(crate) async fn maintain_view(context: &Context, consensus: &Consensus) -> S
         let round_trip = crate::health::get_local_health(context).quorum_round_trip;
         let leader = find_leader(
             &metrics,
+            &mut acknowledgements,
             LEADER_CONTACT_TIMEOUT + 2 * round_trip.unwrap_or_default(),
         );
         context.view.send_if_modified(|view| {
@@ -189,19 +218,40 @@ async fn compare_with_member(
     }
 }
 
-fn find_leader(metrics: &RaftMetrics<Types>, contact_timeout: Duration) -> Option<ReplicaId> {
+fn find_leader(
+    metrics: &RaftMetrics<Types>,
+    acknowledgements: &mut AcknowledgementTracker,
+    contact_timeout: Duration,
+) -> Option<ReplicaId> {
     let leader = metrics.vote.leader_id.voted_for;
-    let is_recent = |time: openraft::TokioInstant| time.elapsed() < contact_timeout;
-    let is_current = if leader == metrics.id {
-        let is_sole_voter = metrics.membership_config.voter_ids().eq([leader]);
-        let has_quorum = metrics
-            .last_quorum_acked
-            .is_none_or(|time| is_recent(*time));
-        metrics.state.is_leader() && (is_sole_voter || has_quorum)
-    } else {
-        metrics
-            .last_leader_contact
-            .is_some_and(|time| is_recent(*time))
+    let acknowledged_at = acknowledgements.observe_metrics(metrics);
+    let contacted_at = match leader == metrics.id {
+        true => acknowledged_at,
+        false => metrics.last_leader_contact.map(|time| *time),
     };
+    let is_current = contacted_at.is_some_and(|time| time.elapsed() < contact_timeout);
     (metrics.vote.committed && is_current).then_some(leader)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_without_an_acknowledgement_is_forgotten_after_the_contact_timeout() {
+        let mut metrics = RaftMetrics::<Types>::new_initial(0);
+        metrics.state = openraft::ServerState::Leader;
+        let mut acknowledgements = AcknowledgementTracker::default();
+        for term in [1, 2] {
+            metrics.vote = Vote::new_committed(term, 0);
+            for expected in [Some(0), Some(0), None] {
+                let leader = find_leader(&metrics, &mut acknowledgements, LEADER_CONTACT_TIMEOUT);
+                assert_eq!(leader, expected, "term {term}");
+                tokio::time::advance(LEADER_CONTACT_TIMEOUT / 2).await;
+            }
+        }
+        metrics.last_quorum_acked = Some(TokioInstant::now().into());
+        let leader = find_leader(&metrics, &mut acknowledgements, LEADER_CONTACT_TIMEOUT);
+        assert_eq!(leader, Some(0));
+    }
 }
