@@ -55,6 +55,14 @@ pub(crate) async fn handle_catch_up(
     Ok(response)
 }
 
+/// Returns whether the present leader has purged entries that this node still lacks.
+pub(crate) fn is_behind_retained_log(consensus: &Consensus) -> bool {
+    let target = *consensus.catch_up_target.borrow();
+    target.is_some_and(|target| {
+        Some(target.vote) == consensus.wal.get_vote() && consensus.get_committed() < target.log_id
+    })
+}
+
 /// Returns the vote under which a peer may accept this node's committed state. Call it after
 /// reading that state, so that the vote's leader is known to have it.
 pub(crate) fn get_leader_vote(consensus: &Consensus) -> Result<Vote, RequestError> {

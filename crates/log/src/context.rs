@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::arrival::{ArrivalClock, LocalClock, ReceiptTimes, WriteHistory};
 use crate::callers::Callers;
+use crate::catch_up::is_behind_retained_log;
 use crate::checksums::Checksums;
 use crate::clock::ClusterClock;
 use crate::config::{LogConfig, ReplicaId};
@@ -323,12 +324,15 @@ impl Context {
     pub(crate) fn get_status(&self) -> LogStatus {
         let view = self.view.borrow().clone();
         let replica = self.get_replica();
+        let consensus = self.consensus.load_full();
+        let is_catching_up =
+            !view.is_voter(replica) || consensus.as_deref().is_some_and(is_behind_retained_log);
         let recovery_cause =
             self.get_recovery_cause()
                 .or(match is_listed(&view.membership, &self.config.member) {
                     false => Some(RecoveryCause::NotMember),
                     true if self.health.is_disk_stalled() => Some(RecoveryCause::DiskStalled),
-                    true if !view.is_voter(replica) => Some(RecoveryCause::CatchingUp),
+                    true if is_catching_up => Some(RecoveryCause::CatchingUp),
                     // After a power loss now, the node would still await removed seeds.
                     true if view.leader.is_some()
                         && self.has_unknown_removals.load(Ordering::Acquire) =>
@@ -351,7 +355,7 @@ impl Context {
             sent_bytes: self.sent_bytes.load(Ordering::Relaxed),
             pending_write_bytes: self.queue.get_size() as u64,
         };
-        if let Some(consensus) = self.consensus.load_full() {
+        if let Some(consensus) = consensus {
             status.log_bytes = consensus.wal.count_bytes_after(None);
             let metrics = consensus.raft.metrics();
             let metrics = metrics.borrow_watched();

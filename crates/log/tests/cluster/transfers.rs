@@ -57,6 +57,31 @@ async fn start_download(
     progress.unwrap()
 }
 
+#[tokio::test]
+async fn a_follower_in_a_state_transfer_does_not_report_itself_as_a_voter() {
+    let cluster = Cluster::start(3, limit_retention).await;
+    let [writer, other, receiver] = [0, 1, 2].map(|index| &cluster.nodes[index]);
+    // The receiver keeps running, so no admission sets its recovery cause.
+    for sender in [writer, other] {
+        sender.block_peers([2]);
+    }
+    write_rows(writer, 1).await;
+    truncate_logs([writer, other]).await;
+    // The blocked connections time out, which discards the entries that they hold.
+    sleep(3 * OBSERVATION_PERIOD).await;
+    receiver.delay_log_delivery(Duration::from_secs(1));
+    for sender in [writer, other] {
+        sender.block_peers([]);
+    }
+    wait_until("the status of a catch-up", || {
+        let status = receiver.get_log().get_status();
+        status.recovery_cause == Some(RecoveryCause::CatchingUp) && !status.is_voter
+    })
+    .await;
+    receiver.delay_log_delivery(Duration::ZERO);
+    cluster.wait_until_converged().await;
+}
+
 /// Forwards to `address`, and closes each connection after `max_response_bytes`.
 async fn run_resetting_proxy(listener: TcpListener, address: String, max_response_bytes: u64) {
     while let Ok((mut client, _)) = listener.accept().await {
