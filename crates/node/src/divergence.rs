@@ -1,6 +1,5 @@
 //! What a log node does when its rows differ from those of the majority.
 
-use std::path::Path;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
@@ -9,6 +8,9 @@ use tidegate_log::ChecksumState;
 use tidegate_proto as proto;
 use tidegate_store::file::sync_directory;
 
+use crate::quarantine::{
+    clear_directory, list_parent_directories, list_quarantines, move_log_and_rows,
+};
 use crate::{LogNode, Node, NodeConfig};
 
 pub(crate) const DIVERGED_PREFIX: &str = "diverged-";
@@ -126,34 +128,22 @@ pub(crate) fn build_checksum_status(
 /// Leaves the stopped node of `config` with an empty disk, and its former log and rows in a
 /// subdirectory, which replaces that of an earlier divergence.
 pub fn quarantine_divergent_files(config: &NodeConfig) -> io::Result<()> {
-    for entry in fs::read_dir(&config.data_directory)? {
-        let entry = entry?;
-        let name = entry.file_name();
-        if name == "indexes" || name.to_string_lossy().starts_with(DIVERGED_PREFIX) {
-            fs::remove_dir_all(entry.path())?;
+    let directory = &config.data_directory;
+    clear_directory(&directory.join("indexes"))?;
+    for parent in list_parent_directories(directory) {
+        for entry in list_quarantines(&parent)? {
+            if entry
+                .file_name()
+                .to_string_lossy()
+                .starts_with(DIVERGED_PREFIX)
+            {
+                fs::remove_dir_all(entry.path())?;
+            }
         }
     }
-    let name = format!("{DIVERGED_PREFIX}{:08x}", rand::random::<u32>());
-    let quarantine = config.data_directory.join(name);
-    tracing::error!(
-        ?quarantine,
-        "moving the divergent files aside and rejoining"
-    );
-    move_log_and_rows(config, &quarantine)?;
-    fs::write(config.data_directory.join(REBUILD_FILE_NAME), [])?;
-    sync_directory(&config.data_directory)
-}
-
-/// The rows go last, so after a crash in between the node finds the same fault again.
-pub(crate) fn move_log_and_rows(config: &NodeConfig, quarantine: &Path) -> io::Result<()> {
-    fs::create_dir(quarantine)?;
-    let log_directory = config.build_log_config().directory;
-    if log_directory.exists() {
-        fs::rename(log_directory, quarantine.join("log"))?;
-        sync_directory(quarantine)?;
-        sync_directory(&config.data_directory)?;
-    }
-    fs::rename(config.data_directory.join("rows"), quarantine.join("rows"))?;
-    sync_directory(quarantine)?;
-    sync_directory(&config.data_directory)
+    let quarantine = format!("{DIVERGED_PREFIX}{:08x}", rand::random::<u32>());
+    tracing::error!(quarantine, "moving the divergent files aside and rejoining");
+    move_log_and_rows(directory, &quarantine)?;
+    fs::write(directory.join(REBUILD_FILE_NAME), [])?;
+    sync_directory(directory)
 }

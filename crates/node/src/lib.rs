@@ -24,6 +24,7 @@ mod log_node;
 mod monitor;
 mod node;
 mod purge;
+mod quarantine;
 mod reader;
 mod reads;
 mod repair;

@@ -22,12 +22,11 @@ use tidegate_store::file::sync_directory;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::quarantine::{list_parent_directories, list_quarantines};
 use crate::{LogNode, NodeConfig};
 
 /// Its modification time is the start of the last periodic purge, which restarts must not postpone.
 const MARKER_FILE_NAME: &str = "last-purge";
-/// The prefixes of the directories in which a node sets unusable files aside.
-const QUARANTINE_PREFIXES: [&str; 2] = ["corrupt-", "diverged-"];
 /// How long a requested purge waits for the leader, and then for a node to apply the log.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const NODE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -151,24 +150,22 @@ pub(crate) fn remove_quarantines(
     min_age: Duration,
     is_rebuilt: bool,
 ) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if QUARANTINE_PREFIXES
-            .iter()
-            .any(|prefix| name.starts_with(prefix))
-            && entry.file_type()?.is_dir()
-            && is_older_than(&entry.path(), min_age)
-        {
+    for parent in list_parent_directories(directory) {
+        for path in list_quarantines(&parent)?.iter().map(fs::DirEntry::path) {
+            if !is_older_than(&path, min_age) {
+                continue;
+            }
+            let name = path.strip_prefix(directory).unwrap_or(&path).display();
             if !is_rebuilt {
                 let message = format!("directory {name} stays until the node is ready and votes");
                 return Err(io::Error::other(message));
             }
-            fs::remove_dir_all(entry.path())?;
-            tracing::info!(name, "removed files that were set aside");
+            fs::remove_dir_all(&path)?;
+            tracing::info!(%name, "removed files that were set aside");
         }
+        sync_directory(&parent)?;
     }
-    sync_directory(directory)
+    Ok(())
 }
 
 impl LogNode {

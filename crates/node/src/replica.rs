@@ -15,8 +15,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::NodeConfig;
-use crate::divergence::move_log_and_rows;
 use crate::gate::GateSource;
+use crate::quarantine::{finish_pending_move, move_log_and_rows};
 use crate::reads::VersionTimestamp;
 use crate::repair::Repairs;
 use crate::space::{DiskUsage, measure_memory};
@@ -51,6 +51,7 @@ impl Replica {
         let _ = DiskUsage::measure(directory).update_reserve(directory);
         // An interrupted state transfer and the log are applied before the monitor runs.
         tidegate_store::disk::set_cache_bytes(measure_memory(None).get_free_bytes());
+        finish_pending_move(directory)?;
         let (store, writer) = open_store(config, progress)?;
         check_log_exists(config, &store, &required_version)?;
         store.set_counting_start(counting_start);
@@ -166,10 +167,9 @@ fn open_store(
     match opened.and_then(finish_transfer) {
         Err(error) if error.is_corruption() => {
             if config.has_peer_seeds() && !is_sole_copy(&config.build_log_config().directory)? {
-                let name = format!("corrupt-{:08x}", rand::random::<u32>());
-                let quarantine = config.data_directory.join(name);
-                tracing::error!(%error, ?quarantine, "the row store is corrupt; moving it aside and rejoining");
-                move_log_and_rows(config, &quarantine)?;
+                let quarantine = format!("corrupt-{:08x}", rand::random::<u32>());
+                tracing::error!(%error, quarantine, "the row store is corrupt; moving it aside and rejoining");
+                move_log_and_rows(&config.data_directory, &quarantine)?;
                 Store::open(&rows_directory, options)
             } else {
                 Store::open_with_placeholders(&rows_directory, options, progress, verify_rows)
