@@ -14,4 +14,8 @@ cluster ([bug 7](forwarder-uses-removed-member-url.md)).
 **Why it is open.** In both cases the node has the same files, and gets the same answers from its seeds. Only the operator
 knows whether the old cluster is gone. The error names the remedy, an empty directory.
 
+The new cluster could name the one whose backup it has restored, but that does not separate the cases. A test copy that is restored
+at the URL of a replaced member would name it too, while the original is down for a moment. The index node would then acknowledge
+writes that only the copy has. A timeout has the same fault, because the original can be down for longer.
+
 **Test.** `tests/known_bugs/timing_dependent/index_node_never_joins_restored_cluster.py`, as an expected failure.

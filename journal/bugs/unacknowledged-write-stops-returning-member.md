@@ -18,9 +18,11 @@ An r1 that looks intact proves nothing, because it can be an image from before t
 
 **Alternatives.** Flushing the commit position before each acknowledgement would add a flush to every write, and would not
 help a returning follower. Saving the entries to a file and rejoining would let a member with lost committed writes vote, and
-leave those writes in a file that no node can open.
+leave those writes in a file that no node can open. A leader that loses its quorum could store that it has acknowledged nothing
+more, but its last entries may have reached r1, which can commit them as the next leader. Flush records that prove r1 and r2
+intact would decide the case, but with them the cluster recovers without `proceed-without`.
 
 **What is fixed.** The member rejoins if a later leader had committed other entries in their place before the recovery; see
-[the superseded write](superseded-write-blocks-second-recovery.md).
+[the superseded write](superseded-write-blocks-second-recovery.md). A [learner that answers the command](recovery-stops-answering-learner.md) rejoins too.
 
 **Test.** `tests/known_bugs/timing_dependent/unacknowledged_write_stops_returning_member.py`, as an expected failure.
