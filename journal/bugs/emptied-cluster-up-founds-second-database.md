@@ -8,7 +8,7 @@ Found by an independent tester of the operator's tools (a model). The directory 
 A founding request, also that of `cluster init`, is refused if a seed's cluster lists one of the founders.
 
 **Cost.** The first `cluster up` no longer starts while a future member among its seeds is down, because that cannot be told from a lost directory. Start that member first, or leave it out.
-`cluster init` is an explicit, one-time command, and still founds a cluster while other seeds are silent.
+`cluster init` [later got the same rule](init-founds-beside-silent-seeds.md).
 
 **Tests.** `an_emptied_directory_waits_for_its_seeds_and_rejoins_their_cluster` in `crates/cli/tests/commands/stopped_nodes.rs`, and `an_emptied_member_founds_no_cluster_while_a_seed_lists_it` in `crates/log/tests/cluster/lost_logs.rs`.
 `cluster_restarts_without_a_member_that_does_not_vote` and `cluster_up_grows_with_the_future_members_as_seeds` now run their seed during the founding.

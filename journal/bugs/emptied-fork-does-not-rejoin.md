@@ -1,12 +1,14 @@
 # Bug: a founder that was emptied after a fork did not rejoin
 
-Status: open, not reproduced
-
 Found by a developer (a model) who tested the fixes of forks. A founder returned to a snapshot from before the cluster grew, led alone behind a partition, and stopped as a fork.
-It was then emptied, as its status advises, but did not rejoin within 30 s. That happened in 2 of 42 runs of a debug build on overloaded cores. No wrong answer was seen.
+It was then emptied, as its status advises, but stayed at entry 0 until the leader changed. That happened in 2 of 42 runs.
 
-**Suspected.** In the one run with a log, the fork's Raft panicked and restarted, and both sides then led the same term. The emptied node stayed at entry 0 of 704.
-The real leader may have ended its replication to that node at a rejection with an equal term, without stepping down.
+**Cause.** The fork and the cluster had each elected a leader in the same term. The fork rejected an append with its own vote, which openraft takes to be higher, so it ends the replication to that node. The vote is not higher,
+so the leader did not step down either. The same reply to a request to catch up counted as a success.
 
-**Tried.** The same scenario passed all 33 runs of a release build from before those fixes, and all 20 of one with them. A smaller one, without shards and with paused peers instead of a partition,
-passed 80 of 80. No test shows the bug, and no fix was tried.
+**Fix.** A rejection with a vote that is not higher is a failed request, which Raft repeats.
+
+**Cost.** None.
+
+**Test.** `only_a_vote_that_deposes_the_leader_ends_its_replication` in `crates/log/src/transport/message.rs`. A scenario with three logs restarted a fork until it led the cluster's term. The emptied node rejoined in 0 of 8 runs without the fix, and in 7 of 7 with it.
+It is not among the tests, because its setup loses a race in a third of the runs.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use openraft::Membership;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ use crate::raft_types::{StoredMembership, make_log_id};
 use crate::rejoin::{Waiver, get_epoch};
 use crate::seeds::{check_seeds_for_recovery, describe_nodes};
 use crate::status::{RecoveryCause, format_node_ids};
-use crate::transport::{NodeDescription, NodeDetails, Peer, Request};
+use crate::transport::{NodeDescription, NodeDetails, Peer, PeerError, Request};
 use crate::version::raise_version;
 use crate::view::is_quorum;
 
@@ -36,24 +36,34 @@ pub(crate) fn make_precondition_error(message: impl Into<String>) -> Error {
 }
 
 /// Asks the node at `url` to describe itself, waiting briefly for it to start.
-pub(crate) async fn describe_node(context: &Arc<Context>, url: &str) -> Result<NodeDescription> {
+pub(crate) async fn describe_node(
+    context: &Arc<Context>,
+    url: &str,
+) -> Result<(NodeDescription, NodeDetails)> {
     parse_socket_address(url)?;
+    let described = wait_for_description(context, url).await;
+    described
+        .map_err(|error| Error::unavailable(format!("the node at {url} does not answer: {error}")))
+}
+
+async fn wait_for_description(
+    context: &Arc<Context>,
+    url: &str,
+) -> Result<(NodeDescription, NodeDetails), PeerError> {
     let deadline = Instant::now() + DESCRIBE_TIMEOUT;
     loop {
-        match Peer::at_url(context, url).describe().await {
-            Ok(description) => return Ok(description),
-            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
-            Err(error) => {
-                return Err(Error::unavailable(format!(
-                    "the node at {url} does not answer: {error}"
-                )));
+        match Peer::at_url(context, url).describe_with_details().await {
+            Err(error) if !error.is_index_node() && Instant::now() < deadline => {
+                sleep(RETRY_INTERVAL).await;
             }
+            result => return result,
         }
     }
 }
 
 pub(crate) async fn found_cluster(context: Arc<Context>, member_urls: Vec<String>) -> Result<()> {
     let nodes = try_join_all(member_urls.iter().map(|url| describe_node(&context, url))).await?;
+    let (nodes, details): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
     let mut members: Vec<Member> = nodes.iter().map(|node| node.member.clone()).collect();
     members.sort_by_key(|member| member.replica);
     if let Some([first, second]) = members
@@ -78,23 +88,34 @@ pub(crate) async fn found_cluster(context: Arc<Context>, member_urls: Vec<String
         for node in &nodes {
             check_is_unused(node, node.member == context.config.member)?;
         }
-        check_seeds_for_founding(&context, &members).await?;
+        check_seeds_for_founding(&context, &members, &details).await?;
         initialize_cluster(&context, &*get_consensus(&context)?, members).await?;
     }
     wait_until_writable(&context).await
 }
 
-/// Fails if a seed belongs to a cluster that lists one of `members`, which has then lost its disk and
-/// has yet to ask that seed.
-async fn check_seeds_for_founding(context: &Arc<Context>, members: &[Member]) -> Result<()> {
-    let mut urls = BTreeSet::from_iter(context.list_peer_seeds());
-    urls.retain(|url| members.iter().all(|member| member.url != *url));
-    for (seed, _) in describe_nodes(context, &urls).await.into_values() {
-        if seed.membership.nodes().any(|node| members.contains(node.1)) {
-            check_is_unused(&seed, false)?;
+/// Fails if a seed in `details` may belong to a cluster that lists one of `members`, which has then lost
+/// its disk and has yet to ask that seed.
+async fn check_seeds_for_founding(
+    context: &Arc<Context>,
+    members: &[Member],
+    details: &[NodeDetails],
+) -> Result<()> {
+    let mut urls = BTreeSet::from_iter(details.iter().flat_map(|details| &details.seed_urls));
+    urls.retain(|&url| members.iter().all(|member| member.url != *url));
+    let check_seed = async |url: &String| match wait_for_description(context, url).await {
+        Ok((seed, _)) if seed.membership.nodes().any(|node| members.contains(node.1)) => {
+            check_is_unused(&seed, false)
         }
-    }
-    Ok(())
+        Err(error) if !error.is_index_node() => Err(Error::unavailable(format!(
+            "the seed {url} does not answer ({error}), and may hold an existing cluster; start it, or \
+             remove it from the seeds of every node"
+        ))),
+        _ => Ok(()),
+    };
+    try_join_all(urls.into_iter().map(check_seed))
+        .await
+        .map(drop)
 }
 
 /// Fails unless `node` can become a member of a cluster to which it does not belong yet.
@@ -157,11 +178,28 @@ pub(crate) async fn initialize_cluster(
     Ok(())
 }
 
-pub(crate) async fn proceed_without(
-    context: Arc<Context>,
-    replicas: BTreeSet<ReplicaId>,
-) -> Result<u32> {
-    let (nodes, details) = describe_members(&context).await?;
+/// The members that answer during a forced recovery.
+struct RecoveryPlan {
+    nodes: Vec<NodeDescription>,
+    details: Vec<NodeDetails>,
+    /// The one of `nodes` with the newest log.
+    newest: NodeDescription,
+}
+
+impl RecoveryPlan {
+    fn list_participants(&self) -> Vec<&NodeDescription> {
+        let voters = &self.newest.report.voters;
+        let nodes = self.nodes.iter();
+        Vec::from_iter(nodes.filter(|node| voters.contains(&node.member.replica)))
+    }
+}
+
+/// Fails unless the answering nodes need a recovery without `replicas`, and can keep all their entries.
+async fn plan_recovery(
+    context: &Arc<Context>,
+    replicas: &BTreeSet<ReplicaId>,
+) -> Result<RecoveryPlan> {
+    let (nodes, details) = describe_members(context).await?;
     // A leader without a quorum still sends heartbeats, so only its own answer shows that state.
     let lacks_quorum = |leader| {
         nodes
@@ -179,14 +217,15 @@ pub(crate) async fn proceed_without(
     let Some(newest) = nodes.iter().max_by_key(|node| rank_description(node)) else {
         return Err(Error::unavailable("no member answers"));
     };
+    let newest = newest.clone();
     let voters = newest.report.voters.clone();
     let answering = nodes.iter().map(|node| node.member.replica).collect();
     let missing = &voters - &answering;
-    if missing != replicas || missing.is_empty() {
+    if missing != *replicas || missing.is_empty() {
         return Err(make_precondition_error(format!(
             "the members that do not answer are [{}], not [{}]",
             format_node_ids(&missing),
-            format_node_ids(&replicas)
+            format_node_ids(replicas)
         )));
     }
     if !is_quorum(&newest.membership, &answering) {
@@ -211,25 +250,51 @@ pub(crate) async fn proceed_without(
             RecoveryCause::LogForked
         )));
     }
-    let participants = Vec::from_iter(
-        nodes
-            .iter()
-            .filter(|node| voters.contains(&node.member.replica)),
-    );
+    let plan = RecoveryPlan {
+        nodes,
+        details,
+        newest,
+    };
+    let (participants, newest) = (plan.list_participants(), &plan.newest);
     // Only a voter can lead the new epoch.
     let voter_logs = participants.iter().map(|node| node.report.last_log);
     if voter_logs.max().flatten() < newest.report.last_log {
         let learner = format_node_id(newest.member.replica);
-        return Err(make_precondition_error(format!(
-            "the learner {learner} has entries that no answering voter has; to keep them, stop \
-             {learner} and start a voter with a copy of its data directory, or to give them up, only \
-             stop {learner}; then repeat the command"
-        )));
+        return Err(make_newer_log_error(&format!("the learner {learner}")));
     }
-    check_seeds_for_recovery(&context, &participants, &newest.membership).await?;
+    check_seeds_for_recovery(context, &participants, &newest.membership).await?;
+    Ok(plan)
+}
+
+fn make_newer_log_error(holder: &str) -> Error {
+    make_precondition_error(format!(
+        "{holder} has entries that no answering voter has; to keep them, stop it and start a voter \
+         with a copy of its data directory, or to give them up, only stop it; then repeat the command"
+    ))
+}
+
+pub(crate) async fn proceed_without(
+    context: Arc<Context>,
+    replicas: BTreeSet<ReplicaId>,
+) -> Result<u32> {
+    // A learner that no voter knows connects to this node within its peer discovery period.
+    let plan = loop {
+        let uptime = context.callers.lock().get_uptime();
+        let plan = plan_recovery(&context, &replicas).await?;
+        if uptime >= context.config.peer_discovery_period {
+            break plan;
+        }
+        sleep(RETRY_INTERVAL).await;
+    };
+    let RecoveryPlan {
+        nodes,
+        details,
+        newest,
+    } = &plan;
+    let participants = plan.list_participants();
     let highest_term = nodes.iter().map(|node| node.report.term).max();
     let waiver = Waiver {
-        members: missing,
+        members: replicas,
         epoch: allocate_epoch(&context, highest_term.unwrap_or(0)).await?,
     };
     let make_error = |node: &NodeDescription, error| {
@@ -243,7 +308,7 @@ pub(crate) async fn proceed_without(
         let is_in_log_epoch = |term| get_epoch(term) == get_epoch(last_log.term);
         let committed = nodes
             .iter()
-            .zip(&details)
+            .zip(details)
             .filter(|(node, _)| is_in_log_epoch(node.report.term))
             .filter_map(|(_, details)| details.committed)
             .max();
@@ -259,8 +324,8 @@ pub(crate) async fn proceed_without(
                 .map_err(|error| make_error(node, error))?;
         }
     }
-    // Within one epoch, the newest log has every entry that an older one has committed.
-    for node in participants
+    // Within one epoch, the newest log has every entry that an older one has committed, a learner's too.
+    for node in nodes
         .iter()
         .filter(|node| get_log_epoch(node) == get_log_epoch(newest))
     {
@@ -317,11 +382,11 @@ fn check_single_branch(nodes: &[NodeDescription], details: &[NodeDetails]) -> Re
     Ok(())
 }
 
-/// Returns the descriptions of the members that answer, this node included.
+/// Returns the descriptions of the members that answer, this node included. They are those of this
+/// node's log and of the newest one. Fails if the holder of the newest log is not among them.
 async fn describe_members(
     context: &Arc<Context>,
 ) -> Result<(Vec<NodeDescription>, Vec<NodeDetails>)> {
-    let cluster_id = context.identity.get_cluster_id();
     if let Some(cause @ (RecoveryCause::AwaitingFounding | RecoveryCause::NotMember)) =
         context.get_recovery_cause()
     {
@@ -329,30 +394,93 @@ async fn describe_members(
             "the node is not a member: {cause}"
         )));
     }
-    let mut members = context.view.borrow().list_members();
-    // A voter takes part until its removal is committed.
-    if let Ok((_, details)) = get_consensus(context)?.describe(context).await {
-        let leaving = details
-            .committed_membership
-            .nodes()
-            .map(|(_, member)| member.clone());
-        let leaving =
-            Vec::from_iter(leaving.filter(|old| members.iter().all(|m| m.replica != old.replica)));
-        members.extend(leaving);
-    }
-    let describe = async |member: &Member| {
-        let (mut node, details) = Peer::from_member(context, member)
-            .describe_with_details()
-            .await
-            .ok()?;
-        add_leaving_voters(&mut node, &details.committed_membership);
-        (node.cluster_id.or(cluster_id) == cluster_id).then_some((node, details))
+    let mut members = BTreeMap::new();
+    let mut insert_members = |membership: &StoredMembership| {
+        members.extend(
+            membership
+                .nodes()
+                .map(|(&replica, m)| (replica, m.url.clone())),
+        );
     };
-    Ok(join_all(members.iter().map(describe))
-        .await
-        .into_iter()
-        .flatten()
-        .collect())
+    // A voter takes part until its removal is committed.
+    let own = get_consensus(context)?.describe(context).await;
+    let committed = own
+        .map(|own| own.1.committed_membership)
+        .unwrap_or_default();
+    let current = context.view.borrow().membership.clone();
+    insert_members(&committed);
+    insert_members(&current);
+    let known_members = committed.nodes().chain(current.nodes());
+    let known_urls = known_members.map(|(_, member)| member.url.clone());
+    let mut answers = discover_nodes(context, known_urls.collect()).await;
+    for (node, details) in answers.values_mut() {
+        add_leaving_voters(node, &details.committed_membership);
+    }
+    let newest = answers
+        .values()
+        .max_by_key(|(node, _)| rank_description(node));
+    if let Some((node, details)) = newest {
+        insert_members(&details.committed_membership);
+        insert_members(&node.membership);
+    }
+    let (nodes, details): (Vec<_>, Vec<_>) = members
+        .iter()
+        .filter_map(|(&replica, url)| {
+            answers
+                .get(url)
+                .filter(|(node, _)| node.member.replica == replica)
+        })
+        .cloned()
+        .unzip();
+    let member_log = nodes
+        .iter()
+        .map(|node| node.report.last_log)
+        .max()
+        .flatten();
+    // A member also answers under an alias, with a log that may have grown meanwhile.
+    let is_member = |node: &NodeDescription| nodes.iter().any(|other| other.member == node.member);
+    match newest {
+        Some((node, _)) if node.report.last_log > member_log && !is_member(node) => Err(
+            make_newer_log_error(&format!("the node at {}", node.member.url)),
+        ),
+        _ => Ok((nodes, details)),
+    }
+}
+
+/// Describes the nodes at `urls` and this node's callers, and then every seed and member that an answer
+/// names. Returns those that answer and belong to no other cluster, by the URL at which they were asked.
+async fn discover_nodes(
+    context: &Arc<Context>,
+    mut urls: BTreeSet<String>,
+) -> BTreeMap<String, (NodeDescription, NodeDetails)> {
+    let cluster_id = context.identity.get_cluster_id();
+    urls.extend(context.list_caller_urls());
+    urls.extend(context.list_peer_seeds());
+    let (mut answers, mut asked_urls) = (BTreeMap::new(), BTreeSet::new());
+    while !urls.is_empty() {
+        let mut nodes = describe_nodes(context, &urls).await;
+        nodes.retain(|_, (node, _)| node.cluster_id.or(cluster_id) == cluster_id);
+        asked_urls.append(&mut urls);
+        for (node, details) in nodes.values().filter(|(node, _)| node.cluster_id.is_some()) {
+            // A recovering node's history has the newest membership that it has heard of.
+            let records = details.member_history.memberships.get_records().values();
+            let newest_urls = records
+                .last()
+                .into_iter()
+                .flat_map(|r| r.member_urls.values());
+            let members = node
+                .membership
+                .nodes()
+                .chain(details.committed_membership.nodes());
+            let named_urls = members
+                .map(|(_, member)| &member.url)
+                .chain(newest_urls)
+                .chain(&details.seed_urls);
+            urls.extend(named_urls.filter(|&url| !asked_urls.contains(url)).cloned());
+        }
+        answers.append(&mut nodes);
+    }
+    answers
 }
 
 pub(crate) async fn hand_over_leadership(context: Arc<Context>) -> Result<()> {

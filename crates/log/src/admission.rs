@@ -8,8 +8,9 @@
 //! no current flush record uses no reports during the peer discovery period, in which any running
 //! member connects to it. It awaits each node of its cluster that has connected, as it does a seed.
 //!
-//! Reports bound nothing while a majority of the voters have empty logs. The node then waits for one
-//! of their disks, or for a forced recovery, which starts an epoch.
+//! Reports bound nothing while a majority of the voters have empty logs, or know that they have lost
+//! entries beyond the newest log. The node then waits for one of their disks, or for a forced recovery,
+//! which starts an epoch.
 //!
 //! A node sends its seeds to the other members whenever it rejoins or rereads them. New seeds start
 //! an unfinished admission again.
@@ -24,6 +25,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidegate_core::ClusterVersion;
 use tokio::time::Instant;
 
 use crate::branch::{Branch, ReportedBranches};
@@ -32,7 +34,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{find_report_url, has_forked, report_fork};
 use crate::history::check_log_not_forked;
-use crate::markers::{Marker, MissingEntries};
+use crate::markers::{Marker, MissingEntries, read_lost_position};
 use crate::member_history::MemberHistory;
 use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
@@ -59,6 +61,8 @@ struct PeerState {
     node: NodeDescription,
     details: NodeDetails,
     record_report: Option<RecordReport>,
+    /// See [`read_lost_position`].
+    lost_position: Option<LogPosition>,
 }
 
 enum Answer {
@@ -103,6 +107,10 @@ struct RejoinCoordinator<'a> {
     is_loss_accepted: bool,
     /// The term of each member whose latest report has an empty log.
     empty_member_terms: BTreeMap<ReplicaId, u64>,
+    /// See [`read_lost_position`].
+    own_lost_position: Option<LogPosition>,
+    /// That position for each member, from its latest report.
+    lost_positions: BTreeMap<ReplicaId, Option<LogPosition>>,
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
@@ -165,6 +173,8 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         was_sole_voter: Marker::SoleVoter.is_present(directory)?,
         is_loss_accepted: Marker::AcceptedLoss.is_present(directory)?,
         empty_member_terms: BTreeMap::new(),
+        own_lost_position: read_lost_position(directory, last_log)?,
+        lost_positions: BTreeMap::new(),
         started_at: Instant::now(),
         answered_urls: BTreeSet::new(),
         member_seeds: BTreeMap::new(),
@@ -215,6 +225,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         .change_marker(|directory| {
             // In this order, no crash leaves an acceptance that would apply to a later loss.
             Marker::AcceptedLoss.remove_file(directory)?;
+            Marker::LostEntries.remove_file(directory)?;
             Marker::MissingEntries.remove_file(directory)
         })
         .await?;
@@ -250,6 +261,7 @@ impl RejoinCoordinator<'_> {
                 node,
                 details,
                 record_report: None,
+                lost_position: self.own_lost_position,
             };
             self.record_description(self.get_round(), state);
         }
@@ -493,8 +505,9 @@ impl RejoinCoordinator<'_> {
             || self.is_awaiting_seeds()
     }
 
-    /// Returns the voters that have lost their logs, if they are a majority, and so may have held
-    /// every copy of a committed entry. [`Self::lacks_source`] covers a sole voter.
+    /// Returns the voters that have lost their logs, or entries beyond the newest log, if they are a
+    /// majority, and so may have held every copy of a committed entry. [`Self::lacks_source`] covers a
+    /// sole voter.
     fn find_emptied_majority(&self) -> Option<Vec<ReplicaId>> {
         let is_after_founding = |entry: Option<LogPosition>| entry.is_some_and(|e| e.index > 0);
         let newest = self.newest.as_ref();
@@ -503,6 +516,7 @@ impl RejoinCoordinator<'_> {
         let is_emptied = |voter: &ReplicaId| {
             let term = self.empty_member_terms.get(voter);
             term.is_some_and(|&term| term == 0 || is_after_founding(self.missing.committed))
+                || self.lost_positions.get(voter).copied().flatten() > newest.report.last_log
         };
         let voter_sets = newest.membership.membership().get_joint_config();
         voter_sets.iter().find_map(|voters| {
@@ -578,6 +592,7 @@ impl RejoinCoordinator<'_> {
             mut node,
             details,
             record_report,
+            lost_position,
         } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
         let seed_urls = details.seed_urls.clone();
@@ -604,6 +619,7 @@ impl RejoinCoordinator<'_> {
                 true => self.empty_member_terms.insert(*replica, node.report.term),
                 false => self.empty_member_terms.remove(replica),
             };
+            self.lost_positions.insert(*replica, lost_position);
             self.record_reports
                 .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();
@@ -738,7 +754,14 @@ async fn fetch_peer_state(
     url: &str,
     needs_record_report: bool,
 ) -> Result<Box<PeerState>, PeerError> {
-    let (node, details) = Peer::at_url(context, url).describe_with_details().await?;
+    let peer = Peer::at_url(context, url);
+    let (node, details) = peer.describe_with_details().await?;
+    let is_own_cluster =
+        node.cluster_id.is_some() && node.cluster_id == context.identity.get_cluster_id();
+    let lost_position = match details.has_missing_entries && is_own_cluster {
+        true => fetch_lost_position(&peer).await?,
+        false => None,
+    };
     let record_report = match needs_record_report {
         true => fetch_record_report(context, &node.member).await,
         false => None,
@@ -747,7 +770,22 @@ async fn fetch_peer_state(
         node,
         details,
         record_report,
+        lost_position,
     }))
+}
+
+async fn fetch_lost_position(peer: &Peer) -> Result<Option<LogPosition>, PeerError> {
+    let connection = peer.connect(Lane::Control).await?;
+    if !connection.supports_version(ClusterVersion::V4) {
+        return Ok(None);
+    }
+    match connection
+        .call(Request::FetchLostPosition, CONTROL_TIMEOUT)
+        .await?
+    {
+        Response::LostPosition(position) => Ok(position),
+        _ => Err(PeerError::NoResponse),
+    }
 }
 
 async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {

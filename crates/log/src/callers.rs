@@ -1,19 +1,39 @@
 //! The nodes that have connected to this one. They can be members that an old disk does not name.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::host::read_boot_time;
 
 const MAX_RECENT_CALLER_COUNT: usize = 16;
 
-#[derive(Default)]
 pub(crate) struct Callers {
     /// The URLs of the most recent callers from any cluster, oldest first.
     recent_urls: VecDeque<String>,
     /// The URLs of all callers from this node's cluster, until the first admission.
     startup_urls: BTreeSet<String>,
     has_been_admitted: bool,
+    /// On the boot clock.
+    started_at: Duration,
+}
+
+impl Default for Callers {
+    fn default() -> Self {
+        Self {
+            recent_urls: VecDeque::new(),
+            startup_urls: BTreeSet::new(),
+            has_been_admitted: false,
+            started_at: read_boot_time(),
+        }
+    }
 }
 
 impl Callers {
+    /// Returns the time for which callers have been recorded.
+    pub(crate) fn get_uptime(&self) -> Duration {
+        read_boot_time().saturating_sub(self.started_at)
+    }
+
     pub(crate) fn record_caller(&mut self, url: String, is_own_cluster: bool) {
         if is_own_cluster && !self.has_been_admitted {
             self.startup_urls.insert(url.clone());

@@ -256,7 +256,7 @@ impl Consensus {
     pub(crate) async fn handle_append(
         &self,
         context: &Arc<Context>,
-        request: AppendRequest,
+        mut request: AppendRequest,
     ) -> Result<Response, RequestError> {
         let entry_ids = request.entries.iter().map(|entry| entry.log_id);
         let log_ids = request.prev_log_id.into_iter().chain(entry_ids);
@@ -264,8 +264,14 @@ impl Consensus {
         if crate::space::lacks_space(context, &request) {
             return Err(RequestError::Recovering);
         }
+        // Even a request that Raft rejects makes it apply the commit position that it has last heard.
+        let term = request.vote.leader_id.term;
+        if let Some(vote) = self.wal.get_vote().filter(|own| own.leader_id.term > term) {
+            return Ok(Response::HigherVote(vote));
+        }
+        request.leader_commit = find_proven_commit(&request);
         let has_entries = !request.entries.is_empty();
-        let decision = self.rejoin.lock().check_append(request.vote.leader_id.term);
+        let decision = self.rejoin.lock().check_append(term);
         // A wait for the lock could reorder pipelined appends.
         let lock_append = |()| self.append_lock.try_read().map_err(|_| Refusal::Recovering);
         let result = match decision.and_then(lock_append) {
@@ -356,6 +362,18 @@ pub(crate) fn check_vote(
             Ok(Some(VoteResponse::new(vote, None, false)))
         }
     }
+}
+
+/// Returns `request.leader_commit` if the sender's log is known to contain that entry.
+///
+/// A new leader repeats the position that it has heard from its predecessor, which a forced recovery
+/// may have lost. Raft would then count the new entries up to that index as applied, and skip them.
+fn find_proven_commit(request: &AppendRequest) -> Option<LogId> {
+    request.leader_commit.filter(|commit| {
+        get_term(commit) == request.vote.leader_id.term
+            || request.prev_log_id == Some(*commit)
+            || request.entries.iter().any(|entry| entry.log_id == *commit)
+    })
 }
 
 /// Returns a request with no entries, which asks whether the follower has `committed`.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `sole-voter` | With damaged files, the node refuses to start and changes nothing. |
 //! | `missing-entries` | The log has lost entries or has not reached its fence, so the node does not admit itself as the only voter. |
+//! | `lost-entries` | The log had reached this position. If no voter has it, the node counts like an emptied one. |
 //! | `accept-data-loss` | An operator creates it. A sole voter then starts an epoch with the log that it has, and removes the file. |
 //! | `member-history` | Removed seeds are not awaited. Without this file, damage to the others is treated as on a sole voter. |
 //! | `recovery-epoch` | That epoch may replace the node's uncommitted entries. |
@@ -36,6 +37,8 @@ pub(crate) enum Marker {
     LogForked,
     /// See [`MissingEntries`].
     MissingEntries,
+    /// See [`read_lost_position`].
+    LostEntries,
     /// An operator accepts that the log of a sole voter has lost its end.
     AcceptedLoss,
     /// See [`MemberHistory`].
@@ -54,6 +57,7 @@ impl Marker {
             Self::SoleVoter => "sole-voter",
             Self::LogForked => "diverged",
             Self::MissingEntries => "missing-entries",
+            Self::LostEntries => "lost-entries",
             Self::AcceptedLoss => "accept-data-loss",
             Self::MemberHistory => "member-history",
             Self::UnknownRemovals => "unknown-removals",
@@ -162,4 +166,30 @@ impl MissingEntries {
             committed: self.committed.max(other.committed),
         }
     }
+}
+
+const LOST_POSITION_FORMAT: FileFormat = FileFormat {
+    magic: *b"TGLOSTEN",
+    version: 1,
+};
+
+/// Returns the newest entry that the log in `directory`, which ends at `last_log`, is known to have
+/// flushed and lost since its last admission. Unlike [`MissingEntries`], it is absent for a log that lags.
+pub(crate) fn read_lost_position(
+    directory: &Path,
+    last_log: Option<LogPosition>,
+) -> io::Result<Option<LogPosition>> {
+    match Marker::LostEntries.read_value(directory, LOST_POSITION_FORMAT) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Ok(MissingEntries::from_log_end(last_log).last_log)
+        }
+        result => result.map(Option::flatten),
+    }
+}
+
+pub(crate) fn write_lost_position(
+    directory: &Path,
+    position: Option<LogPosition>,
+) -> io::Result<()> {
+    Marker::LostEntries.write_value(directory, LOST_POSITION_FORMAT, &position)
 }

@@ -481,7 +481,7 @@ async fn check_new_node(
     url: &str,
     removed: Option<ReplicaId>,
 ) -> Result<Member> {
-    let node = describe_node(context, url).await?;
+    let (node, _) = describe_node(context, url).await?;
     if node.cluster_id != context.identity.get_cluster_id() {
         check_is_unused(&node, false)?;
     } else {

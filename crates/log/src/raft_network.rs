@@ -174,7 +174,7 @@ impl NetSnapshot<Types> for RaftClient {
                 let request = Request::CatchUp { vote, target };
                 let peer = self.get_peer();
                 let response = peer.call(Lane::Replication, request, REPLICATION_TIMEOUT);
-                match response.await?.into_append_result()? {
+                match response.await?.into_append_result(vote)? {
                     Ok(_) => return Ok::<_, PeerError>(SnapshotResponse::new(vote)),
                     Err(AppendError::HigherVote(vote)) => return Ok(SnapshotResponse::new(vote)),
                     Err(AppendError::Conflict { .. }) => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -220,6 +220,9 @@ impl NetStreamAppend<Types> for RaftClient {
     }
 }
 
+/// The bytes that a request has taken of the window, its vote, and its response.
+type Completion = (usize, Vote, Result<Response, PeerError>);
+
 /// Sends requests without waiting for earlier responses, up to a window.
 struct Pipeline<'a, S> {
     client: &'a RaftClient,
@@ -229,7 +232,7 @@ struct Pipeline<'a, S> {
     deferred: Option<(AppendRequest, Instant)>,
     input: S,
     is_input_finished: bool,
-    in_flight: FuturesOrdered<BoxFuture<'static, (usize, Result<Response, PeerError>)>>,
+    in_flight: FuturesOrdered<BoxFuture<'static, Completion>>,
     in_flight_bytes: usize,
     /// One request until the first response, so that little is sent to a follower that refuses.
     window_bytes: usize,
@@ -254,15 +257,16 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
             let deferral_end = self.deferred.as_ref().map(|(_, end)| *end);
             tokio::select! {
                 biased;
-                Some((size, response)) = self.in_flight.next() => {
+                Some((size, vote, response)) = self.in_flight.next() => {
                     self.in_flight_bytes -= size;
                     self.window_bytes = WINDOW_BYTES;
                     self.record_response(&response);
-                    if let Err(error) = &response {
+                    let result = response.and_then(|response| response.into_append_result(vote));
+                    if let Err(error) = &result {
                         self.client.record_failure(error);
                         self.abandon();
                     }
-                    return Some(response.and_then(Response::into_append_result).map_err(Into::into));
+                    return Some(result.map_err(Into::into));
                 }
                 request = self.input.next(), if can_send => match request {
                     Some(request) => self.send_or_defer(request),
@@ -328,7 +332,7 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
             target,
             append_lane,
         } = self.client;
-        let context = &factory.context;
+        let (context, vote) = (&factory.context, request.vote);
         let (message, timeout) = match append_lane {
             Lane::Control => (Request::Append(request), CONTROL_TIMEOUT),
             _ => (
@@ -352,7 +356,7 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
                 let acknowledge_us = sent_at.elapsed().as_micros();
                 tracing::trace!(target: TIMING_TARGET, follower, is_relayed, acknowledge_us);
             }
-            (size, response)
+            (size, vote, response)
         });
         self.in_flight.push_back(response.boxed());
     }

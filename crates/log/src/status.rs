@@ -64,9 +64,9 @@ pub enum RecoveryCause {
     BranchConflict(Vec<(String, u32)>),
     /// The log lacks entries, and no other voter is known.
     MissingEntries,
-    /// These voters, which are a majority, have empty logs.
+    /// These voters, which are a majority, have empty logs or have lost entries that no node has.
     EmptiedMajority(Vec<ReplicaId>),
-    /// The node is receiving entries that it may have acknowledged before its restart.
+    /// The node is a learner, is behind the retained log, or lacks entries that it may have acknowledged.
     CatchingUp,
     /// The node cannot read or write its disk. It keeps retrying.
     StorageFailure(String),
@@ -117,9 +117,9 @@ impl fmt::Display for RecoveryCause {
             ),
             Self::EmptiedMajority(replicas) => write!(
                 formatter,
-                "a majority of the voters have empty logs ({}), so acknowledged writes may be \
-                 missing; start one of them with its former data directory, or stop one and \
-                 proceed without it",
+                "a majority of the voters have empty logs or have lost their last entries ({}), so \
+                 acknowledged writes may be missing; start one of them with its former data \
+                 directory, or stop one and proceed without it",
                 format_node_ids(replicas)
             ),
             Self::CatchingUp => formatter.write_str("catching up with the log"),

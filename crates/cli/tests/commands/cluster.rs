@@ -91,6 +91,13 @@ async fn members_are_founded_added_replaced_and_removed() {
         });
     };
 
+    // The founding is refused while a seed is silent.
+    wait_until(|| {
+        let cause = &get_status(&urls[2])["recovery_cause"];
+        cause
+            .as_str()
+            .is_some_and(|cause| cause.starts_with("waiting for a seed"))
+    });
     run(format!("cluster init --url {}", urls[..2].join(",")));
     let token = save_note(&connect(&urls[0], Default::default()).await).await;
     // With this delay a new node votes before its indexes are ready.

@@ -178,6 +178,8 @@ pub(crate) enum Request {
     FetchPosition,
     /// Needs cluster version 4.
     Difference(DifferenceRequest),
+    /// See [`crate::markers::read_lost_position`]. It needs a build with cluster version 4.
+    FetchLostPosition,
 }
 
 /// The body of an envelope.
@@ -213,6 +215,7 @@ impl Message for Result<Response, RequestError> {
             Err(_)
                 | Ok(Response::Description(_)
                     | Response::DescriptionWithDetails(_)
+                    | Response::LostPosition(_)
                     | Response::Confirmed(_))
         )
     }
@@ -234,7 +237,7 @@ impl Message for Request {
     fn may_cross_branches(&self) -> bool {
         matches!(
             self,
-            Self::Describe | Self::DescribeWithDetails | Self::Confirm { .. }
+            Self::Describe | Self::DescribeWithDetails | Self::FetchLostPosition | Self::Confirm { .. }
             // The coordinator of a forced recovery has compared the branches of its participants.
             | Self::PrepareEpoch { .. } | Self::StoreRecoveredLog(_) | Self::Waive(_)
         )
@@ -304,6 +307,7 @@ pub(crate) enum Response {
     },
     Position(LogTime),
     Difference(DifferenceResponse),
+    LostPosition(Option<LogPosition>),
 }
 
 impl Response {
@@ -318,10 +322,17 @@ impl Response {
         }
     }
 
-    pub(crate) fn into_append_result(self) -> Result<AppendResult<Types>, PeerError> {
+    /// Converts the response to a request of the leader `sent_vote`.
+    pub(crate) fn into_append_result(
+        self,
+        sent_vote: Vote,
+    ) -> Result<AppendResult<Types>, PeerError> {
         match self {
             Self::Matched(log_id) => Ok(Ok(log_id)),
-            Self::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
+            Self::HigherVote(vote) if vote > sent_vote => Ok(Err(AppendError::HigherVote(vote))),
+            // A fork can have another leader in the same term. Raft would neither step down for that
+            // vote nor send to the follower again, but it retries after an error.
+            Self::HigherVote(_) => Err(RequestError::Recovering.into()),
             Self::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
                 log_id,
                 hint: hint.map(ConflictHint::new),
@@ -390,4 +401,19 @@ pub(crate) enum MembershipChange {
     Add { url: String },
     Remove { replica: ReplicaId },
     Replace { replica: ReplicaId, url: String },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_vote_that_deposes_the_leader_ends_its_replication() {
+        let convert =
+            |vote| Response::HigherVote(vote).into_append_result(Vote::new_committed(7, 1));
+        let result = convert(Vote::new(8, 0));
+        assert!(matches!(result, Ok(Err(AppendError::HigherVote(_)))));
+        let result = convert(Vote::new_committed(7, 0));
+        assert!(matches!(result, Err(PeerError::Refused(_))), "{result:?}");
+    }
 }

@@ -5,7 +5,7 @@ use std::io;
 use super::WalOptions;
 use super::end_file::END_FILE_NAME;
 use super::recovery::RecoveredLog;
-use crate::markers::{Marker, MissingEntries};
+use crate::markers::{Marker, MissingEntries, read_lost_position, write_lost_position};
 use crate::rejoin::FlushedState;
 
 const REPAIR_ADVICE: &str = "if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
@@ -87,9 +87,11 @@ pub(super) fn record_loss(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     tracing::warn!("{message}; the node needs the later entries from its peers");
-    let mut missing = MissingEntries::read_marker(directory, current.last_log)?
-        .merge(MissingEntries::from_log_end(current.last_log))
-        .merge(log.named_entries);
-    missing.last_log = missing.last_log.max(named_last_log);
-    missing.write_marker(directory)
+    let mut lost = MissingEntries::from_log_end(current.last_log).merge(log.named_entries);
+    lost.last_log = lost.last_log.max(named_last_log);
+    let lost_position = read_lost_position(directory, current.last_log)?.max(lost.last_log);
+    write_lost_position(directory, lost_position)?;
+    MissingEntries::read_marker(directory, current.last_log)?
+        .merge(lost)
+        .write_marker(directory)
 }

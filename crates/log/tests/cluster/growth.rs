@@ -91,13 +91,14 @@ async fn founders_with_disks_from_before_the_growth_wait_for_their_seeds() {
 
 async fn found_with_two_of_five(seed_count: usize) -> Cluster {
     let cluster = Cluster::create(5, |config| config.seed_urls.truncate(seed_count)).await;
-    cluster.nodes[..2].iter().for_each(Node::start);
+    cluster.nodes[..seed_count].iter().for_each(Node::start);
     let urls = cluster.list_urls()[..2].to_vec();
     cluster.nodes[0]
         .get_log()
         .found_cluster(urls)
         .await
         .unwrap();
+    cluster.nodes[2..].iter().for_each(Node::stop);
     cluster.nodes[0].commit(encode_create_collection()).await;
     cluster
 }
@@ -124,6 +125,8 @@ async fn assert_majority_stops_revived_founders(is_rebooted: bool) {
     for founder in &mut cluster.nodes[..2] {
         founder.config.seed_urls.truncate(2);
         founder.roll_back_directory();
+        // The record would show the rollback, and the founders would wait.
+        founder.erase_flush_record();
     }
     let (founders, added) = cluster.nodes.split_at(2);
     // Each election raises the founders' term, which must pass that of the majority.

@@ -7,8 +7,9 @@ use tidegate_core::{ErrorCode, Result};
 use tidegate_log::LogFaults;
 
 use crate::harness::*;
+use crate::lost_logs::withhold_entries;
 use crate::membership::list_replicas;
-use crate::outages::{DIVERGED_TEXT, proceed_without};
+use crate::outages::{DIVERGED_TEXT, is_log_forked, proceed_without};
 
 /// Abandons `change` once it has made `learner` a learner of `member`, and waits for its catch-up.
 async fn interrupt_change<F: Future<Output = Result<()>>>(
@@ -64,11 +65,115 @@ async fn refuse_recovery_behind_learner() -> Cluster {
     emptied.start();
     lagging.start();
     emptied.wait_for_cause_text("an answer from r0;").await;
-    let result = emptied.get_log().proceed_without([0].into()).await;
+    assert_recovery_is_refused(emptied).await;
+    cluster
+}
+
+/// Asserts that `coordinator` refuses to proceed without node 0 because of the learner, node 3.
+async fn assert_recovery_is_refused(coordinator: &Node) {
+    let result = coordinator.get_log().proceed_without([0].into()).await;
     let error = result.unwrap_err();
     assert_eq!(error.code, ErrorCode::FailedPrecondition);
     assert!(error.message.contains("the learner r3"), "{error}");
-    cluster
+}
+
+/// Makes node 3 a learner and commits the row `a`, while node 2 receives no entries. Then stops
+/// nodes 0 and 1, and empties node 1.
+async fn write_to_unknown_learner(cluster: &mut Cluster) {
+    cluster.add_node(3).await.start();
+    let [missing, emptied, learner] = [0, 1, 3].map(|index| &cluster.nodes[index]);
+    let log = missing.get_log();
+    interrupt_change(missing, learner, || {
+        log.replace_member(2, learner.get_url())
+    })
+    .await;
+    drop(log);
+    missing.upsert("a").await;
+    wait_until("the write", || learner.has_row("a")).await;
+    missing.stop();
+    emptied.stop();
+    emptied.erase_directory();
+    wait_until("no leader", || learner.get_log().get_leader().is_none()).await;
+}
+
+#[tokio::test]
+async fn a_forced_recovery_asks_a_learner_that_its_coordinator_does_not_list() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    withhold_entries(&cluster).await;
+    write_to_unknown_learner(&mut cluster).await;
+    let [emptied, lagging, learner] = [1, 2, 3].map(|index| &cluster.nodes[index]);
+    emptied.start();
+    emptied.wait_for_cause_text("an answer from r0;").await;
+    wait_until("a ping from the learner, and no leader", || {
+        learner.get_log().get_status().round_trips.contains_key(&2)
+            && lagging.get_log().get_leader().is_none()
+    })
+    .await;
+    assert_eq!(list_replicas(lagging), [0, 1, 2]);
+    assert_recovery_is_refused(lagging).await;
+}
+
+#[tokio::test]
+async fn a_forced_recovery_waits_for_an_unknown_learner_to_connect() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.nodes[2].stop();
+    write_to_unknown_learner(&mut cluster).await;
+    cluster.nodes[3].stop();
+    // The learner connects within this period, however long its start takes.
+    cluster.nodes[2].config.peer_discovery_period = TIMEOUT;
+    let [emptied, lagging, learner] = [1, 2, 3].map(|index| &cluster.nodes[index]);
+    for node in [emptied, lagging] {
+        node.start();
+    }
+    for node in [emptied, lagging] {
+        node.wait_for_cause_text("an answer from r0;").await;
+    }
+    tokio::join!(assert_recovery_is_refused(lagging), async {
+        tokio::time::sleep(OBSERVATION_PERIOD).await;
+        learner.start();
+    });
+}
+
+#[tokio::test]
+async fn a_forced_recovery_replaces_the_uncommitted_writes_of_a_learner() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.add_node(3).await.start();
+    let (voters, learner) = (&cluster.nodes[..3], &cluster.nodes[3]);
+    let log = voters[0].get_log();
+    interrupt_change(&voters[0], learner, || {
+        log.replace_member(1, learner.get_url())
+    })
+    .await;
+    drop(log);
+    wait_until("the learner's entry", || {
+        voters.iter().all(|voter| voter.has_row("early"))
+    })
+    .await;
+    for voter in voters {
+        voter.delay_log_delivery(10 * TIMEOUT);
+    }
+    send_uncommitted_write(&voters[0], learner).await;
+    learner.stop();
+    let missing = &cluster.nodes[cluster.order_by_leadership().await[0]];
+    missing.stop();
+    // The first entry of this leader supersedes the write, and is not committed either.
+    let successor = &cluster.nodes[cluster.order_by_leadership().await[0]];
+    cluster.nodes.iter().for_each(Node::stop);
+    cluster.nodes.iter().for_each(Node::erase_flush_record);
+    let missing_text = format!("an answer from r{};", missing.config.member.replica);
+    let others = cluster.nodes.iter();
+    let others = Vec::from_iter(others.filter(|node| node.get_url() != missing.get_url()));
+    others.iter().for_each(|node| node.start());
+    for node in others {
+        node.wait_for_cause_text(&missing_text).await;
+    }
+    proceed_without(successor, missing).await;
+    successor.upsert("late").await;
+    wait_until("the write", || {
+        assert!(!is_log_forked(learner));
+        learner.has_row("late")
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,10 +1,13 @@
 //! Recoveries after the loss of every copy of an acknowledged write.
 
 use std::fs;
+use std::time::Duration;
 
 use tidegate_core::{ClusterTerm, ErrorCode, Timestamp};
+use tidegate_log::RecoveryCause;
 
 use crate::harness::*;
+use crate::outages::proceed_without;
 use crate::sole_copy::move_single_node;
 
 pub const EMPTIED_MAJORITY_TEXT: &str = "a majority of the voters have empty logs";
@@ -74,6 +77,129 @@ async fn an_emptied_member_founds_no_cluster_while_a_seed_lists_it() {
     let result = repeat_change(|| log.found_cluster(vec![emptied.get_url()])).await;
     assert_eq!(result.unwrap_err().code, ErrorCode::AlreadyExists);
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn no_cluster_is_founded_while_a_seed_of_any_founder_is_silent() {
+    let mut cluster = Cluster::create(3, |_| {}).await;
+    cluster.nodes[0].config.seed_urls.truncate(2);
+    let (founders, seed) = (&cluster.nodes[..2], &cluster.nodes[2]);
+    founders.iter().for_each(Node::start);
+    for founder in founders {
+        founder.wait_for_cause_text("waiting for a seed").await;
+    }
+    let (log, urls) = (founders[0].get_log(), cluster.list_urls()[..2].to_vec());
+    let error = log.found_cluster(urls.clone()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains(&seed.get_url()), "{error}");
+    assert_eq!(log.get_cluster_identity(), None);
+    seed.start();
+    repeat_change(|| log.found_cluster(urls.clone()))
+        .await
+        .unwrap();
+}
+
+/// Returns a running cluster whose nodes 0 and 1 have saved directories.
+async fn start_with_saved_majority() -> Cluster {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    nodes.iter().for_each(Node::stop);
+    nodes[..2].iter().for_each(Node::save_directory);
+    nodes.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_majority_that_has_lost_the_newest_entries_waits_for_a_forced_recovery() {
+    let cluster = start_with_saved_majority().await;
+    let nodes = &cluster.nodes;
+    nodes[2].stop();
+    let token = write_row(&nodes[0], "lost").await;
+    nodes.iter().for_each(Node::stop);
+    nodes[..2].iter().for_each(Node::roll_back_directory);
+    // The first start overwrites the flush records that show the loss.
+    for _ in 0..2 {
+        nodes.iter().for_each(Node::stop);
+        nodes.iter().for_each(Node::start);
+        for node in nodes {
+            node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+        }
+    }
+    nodes[2].assert_upsert_is_refused("refused").await;
+    nodes[0].stop();
+    let log = nodes[2].get_log();
+    log.proceed_without([0].into()).await.unwrap();
+    assert_token_is_invalid(&nodes[2], token).await;
+}
+
+#[tokio::test]
+async fn a_majority_regains_lost_entries_that_another_voter_has() {
+    let cluster = start_with_saved_majority().await;
+    let nodes = &cluster.nodes;
+    nodes[2].upsert("a").await;
+    cluster.wait_until_converged().await;
+    // Node 1 stops first, and node 2 then stores a later entry than any that node 1 has had.
+    nodes[1].stop();
+    nodes[2].upsert("b").await;
+    nodes.iter().for_each(Node::stop);
+    nodes[..2].iter().for_each(Node::roll_back_directory);
+    nodes.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(nodes[0].has_row("a") && nodes[0].has_row("b"));
+}
+
+/// Makes node 2 a follower that receives heartbeats, but no entries on its present connections.
+pub async fn withhold_entries(cluster: &Cluster) {
+    let [writer, lagging] = [0, 2].map(|index| &cluster.nodes[index]);
+    lagging.delay_log_delivery(10 * TIMEOUT);
+    // After one write under another leader, `lagging` cannot win an election.
+    let get_leadership = || {
+        let status = writer.get_log().get_status();
+        (status.term, status.leader)
+    };
+    loop {
+        lagging.get_log().hand_over_leadership().await;
+        let leadership = get_leadership();
+        writer.upsert("first").await;
+        if matches!(leadership.1, Some(0 | 1)) && leadership == get_leadership() {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_forced_recovery_spreads_no_commit_position_of_lost_entries() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    withhold_entries(&cluster).await;
+    let [missing, emptied, lagging] = [0, 1, 2].map(|index| &cluster.nodes[index]);
+    for _ in 0..10 {
+        missing.upsert("lost").await;
+    }
+    wait_until("a commit position beyond the log", || {
+        lagging.get_log().get_status().unapplied_entry_count >= 10
+    })
+    .await;
+    missing.stop();
+    emptied.stop();
+    wait_until("no leader", || lagging.get_log().get_leader().is_none()).await;
+    lagging.delay_log_delivery(Duration::ZERO);
+    emptied.erase_directory();
+    emptied.start();
+    // With debug assertions Raft stops at that position. Without them it skips the entries up to it.
+    let has_failed = || {
+        let cause = emptied.get_log().get_status().recovery_cause;
+        matches!(cause, Some(RecoveryCause::StorageFailure(_)))
+    };
+    let recover = async {
+        proceed_without(emptied, missing).await;
+        lagging.upsert("late").await;
+        cluster.wait_until_converged().await;
+    };
+    tokio::select! {
+        () = wait_until("a failure of Raft", has_failed) => panic!("Raft has stopped"),
+        () = recover => assert!(emptied.has_row("late")),
+    }
 }
 
 /// Stops the sole voter `node` with a log that lacks the row `lost`. Returns the tokens of an earlier
