@@ -51,7 +51,7 @@ These runs of `faults_quick` broke no promise, but missed a limit of 90 s while 
 An independent tester of histories (a model) saw two state transfers of 74 and 86 s on that disk. Both finished, and both stacks showed the final checkpoint in `fdatasync`.
 An audit of the installation found no cycle of locks. Heartbeats go unanswered during it, because Raft queues them behind the purge of the log. `append_lock` adds no wait to that.
 
-**One core or less for nine nodes.** The workload's rate is fixed, and it runs on the nodes' cores at a higher priority than their searches.
+**Overload by the test's client, with one core or less for nine nodes.** Its rate is fixed, and it runs on the nodes' cores at a higher priority than their searches.
 
 | Test | Failure | What is known |
 |---|---|---|
