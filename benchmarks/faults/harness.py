@@ -149,12 +149,15 @@ class Cluster:
         with contextlib.ExitStack() as stack:
             stack.push(self.cleanup)
             self._start()
-            self.start_bench(self.nodes, "--load-only").finish("load")
+            self.load_rows()
             stack.pop_all()
         return self
 
     def __exit__(self, *_: object) -> None:
         self.cleanup.close()
+
+    def load_rows(self) -> None:
+        self.start_bench(self.nodes, "--load-only").finish("load")
 
     def _start(self) -> None:
         arguments = self.arguments
