@@ -135,6 +135,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## System
 
 - [Reproducing the limits that were documented after failing runs](decisions/system/admitted-limits-0.3.md)
+- [The limits that the manual admits in 0.4.0](decisions/system/admitted-limits-0.4.md)
 - [The baseline](decisions/system/baseline.md)
 - [Runs on separate machines](decisions/system/cluster-runs.md)
 - [Cluster versions](decisions/system/cluster-versions.md) (superseded)
@@ -175,28 +176,22 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An attempt to break the fixes of lost data and wrong answers](decisions/verification/section-a-check.md)
 - [Three tests that failed under overload](decisions/verification/tests-under-overload.md)
 - [Generated rows that are as hard as text embeddings](decisions/verification/text-like-rows.md)
+- [Checks that could not fail, and missing assertions](decisions/verification/vacuous-checks.md)
 
 ## Open bugs
 
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
-- [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
-- [One damaged record stops a single node for good](bugs/damaged-record-stops-single-node.md)
-- [A founder that was emptied after a fork did not rejoin](bugs/emptied-fork-does-not-rejoin.md)
-- [After a return to a machine snapshot, an increment restores undone rows](bugs/increment-after-directory-rollback.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
-- [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
+- [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
-- [A load mismatch goes unnoticed in a row with a long vector or string](bugs/load-mismatch-missed-for-rows-with-records.md)
-- [A follower that missed attribute updates aborts at every start](bugs/missed-updates-abort-returning-replica.md)
-- [Under uWSGI's default fork, a worker with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
+- [A long filter that every row matches passes the guard of deletes](bugs/long-tautology-deletes-all-rows.md)
+- [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
-- [A leader that no quorum has acknowledged blocks `proceed-without`](bugs/unacknowledged-leader-blocks-recovery.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
-- [On very small index nodes, a layout of rows with long strings never finishes](bugs/unsaved-long-values-block-layout.md)
 
 ## Fixed bugs
 
@@ -242,6 +237,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Commands stayed with a first URL that had no leader](bugs/commands-stay-with-leaderless-node.md)
 - [Concurrent creations stalled a leader with many collections](bugs/concurrent-creations-stall-leader.md)
 - [Concurrent deletes by filter abort all replicas, and again when they replay the log](bugs/concurrent-filter-deletes-abort-all-replicas.md)
+- [Of many concurrent large deletes by filter, none commits](bugs/concurrent-filter-deletes-all-time-out.md)
 - [Concurrent updates that add attributes to the same rows time out](bugs/concurrent-growing-updates-time-out.md)
 - [85: concurrent `.npy` imports overwrote each other's rows](bugs/concurrent-npy-imports-overwrite.md)
 - [An index saved during a `rebuild` request counted as its result](bugs/concurrent-save-cancels-rebuild.md)
@@ -264,15 +260,19 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A row that was skipped for its id changed column types](bugs/csv-skipped-id-changes-types.md)
 - [92: a skipped CSV row turned the other rows' values into text](bugs/csv-skipped-row-changes-types.md)
 - [Stray quotes merge an invalid row with a valid one](bugs/csv-stray-quote-merges-invalid-row.md)
+- [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bugs/csv-stray-quotes-skip-valid-rows.md)
 - [Whether a CSV cell was trimmed depended on the length of its row's id](bugs/csv-trimming-depends-on-id-length.md)
 - [83: a stray quote in CSV dropped rows, with exit status 0](bugs/csv-unclosed-quote-drops-rows.md)
+- [A CSV vector with decimal commas got twice its dimension](bugs/csv-vector-with-decimal-commas-is-split.md)
+- [After Ctrl-C on `backup`, `export` or `restore`, a shell script continued](bugs/ctrl-c-on-backup-continues-shell-script.md)
 - [Ctrl-C on `cluster up` made the nodes skip their shutdown](bugs/ctrl-c-skips-graceful-shutdown.md)
 - [The check for a cut-off node miscounted the quorum](bugs/cut-off-check-miscounts-quorum.md)
 - [An index node needed a second for each log node to detect its cutoff](bugs/cut-off-index-node-refuses-late.md)
 - [An index that reads a damaged record of a deleted row stops its node](bugs/damaged-deleted-row-stops-node.md)
 - [A replica with a load mismatch never finishes a state transfer](bugs/damaged-file-blocks-state-transfer.md)
 - [A member refused to start if its member history was damaged with its log](bugs/damaged-history-blocks-refill.md)
+- [One damaged record stops a single node for good](bugs/damaged-record-stops-single-node.md)
 - [Python dropped dataclass fields outside `__dict__`](bugs/dataclass-fields-dropped.md)
 - [The private fields of a dataclass were stored](bugs/dataclass-private-fields-stored.md)
 - [108: a NumPy timestamp killed the client's process](bugs/datetime64-aborts-process.md)
@@ -302,6 +302,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`NOT_FOUND` from `Dump` had no token](bugs/dump-not-found-lacks-token.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bugs/duplicate-after-purge-logs-deleted-row.md)
 - [`cluster up` on an emptied directory founded a second database](bugs/emptied-cluster-up-founds-second-database.md)
+- [A founder that was emptied after a fork did not rejoin](bugs/emptied-fork-does-not-rejoin.md)
 - [1: a founder that refilled its disk elected itself](bugs/emptied-founder-diverges-without-fault.md)
 - [5: an emptied first replica without seeds founded a second database](bugs/emptied-founder-starts-second-database.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bugs/emptied-old-node-revives-abandoned-epoch.md)
@@ -332,6 +333,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An import of row numbers into a `float16` collection could not be repeated](bugs/float16-npy-import-not-repeatable.md)
 - [A float32 array operand got extra elements](bugs/float32-array-operand-changes.md)
 - [105: a float32 operand missed equal rows](bugs/float32-filter-misses-rows.md)
+- [A follower in a state transfer counted as a healthy voter](bugs/follower-in-transfer-counts-as-voter.md)
 - [Another secured cluster at one seed failed requests with `UNAUTHENTICATED`](bugs/foreign-seed-with-keys-fails-requests.md)
 - [A committed write raised `INVALID_TOKEN`](bugs/foreign-token-hides-committed-write.md)
 - [A fork was forgotten if its marker could not be created](bugs/fork-marker-lost.md)
@@ -367,6 +369,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An import fails if its link suddenly slows](bugs/import-fails-after-link-slows.md)
 - [An import from a named pipe hung](bugs/import-named-pipe-hangs.md)
 - [99: an import over 5 Mbit/s or less failed](bugs/import-slow-uplink-fails.md)
+- [After a return to a machine snapshot, an increment restores undone rows](bugs/increment-after-directory-rollback.md)
 - [An increment on a scoped key's backup verifies, but cannot be restored](bugs/increment-on-limited-base-is-unrestorable.md)
 - [58: abandoned reads through an index node blocked writes and strong reads](bugs/index-node-abandoned-reads.md)
 - [50: an index node's memory alarm outlasts the deletion of 60% of the rows](bugs/index-node-alarm-ignores-deletes.md)
@@ -387,8 +390,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [136: a new cluster admitted the old one's index nodes](bugs/index-nodes-of-old-cluster-join-new-map.md)
 - [An outage of the index nodes clears their memory alarm, and no copy fits afterwards](bugs/index-outage-clears-memory-alarm.md)
 - [A search of the vector index ignored its time slice and its timeout](bugs/index-search-ignores-cancellation.md)
+- [`cluster init` founded a second database while seeds were silent](bugs/init-founds-beside-silent-seeds.md)
 - [An intact replica that is down during a dispute cannot win it](bugs/intact-replica-cannot-win-dispute.md)
 - [A signal's exception during a connect disabled the connection](bugs/interrupted-connect-disables-python-client.md)
+- [As the first process of a container, an interrupted `import` died of SIGSEGV](bugs/interrupted-import-crashes-as-pid-1.md)
 - [23: a crash during the removal of the leader stopped all elections](bugs/interrupted-leader-removal-deadlocks.md)
 - [124: an interrupted `member replace` still removed its member later](bugs/interrupted-replace-continues.md)
 - [One binary id that is not UTF-8 ended an import despite `--skip-invalid`](bugs/invalid-binary-id-aborts-import.md)
@@ -400,6 +405,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A reflection call without a key still held 115 MiB](bugs/keyless-reflection-holds-memory.md)
 - [After a kill, the previous index kind served](bugs/kill-after-rebuild-restores-old-kind.md)
 - [A killed index node skipped a `rebuild` that it had missed](bugs/killed-copy-skips-rebuild.md)
+- [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
 - [114: one killed worker blocked `bulk_load` in all forked workers](bugs/killed-worker-blocks-bulk-load.md)
 - [A lagging node accepted creations beyond 10,000 collections](bugs/lagging-node-exceeds-collection-limit.md)
 - [A lagging follower admitted an update that aborted the majority](bugs/lagging-replica-admits-wide-update.md)
@@ -410,6 +416,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [LangChain's `delete` succeeded if the collection of a condition was missing](bugs/langchain-delete-hides-missing-condition-collection.md)
 - [112: LangChain's delete ignored `conditions`](bugs/langchain-delete-ignores-conditions.md)
 - [LangChain's `add_documents` stored nothing from an iterator](bugs/langchain-drops-document-iterator.md)
+- [The LangChain store removed a collection's other text attributes](bugs/langchain-drops-text-attributes.md)
 - [LangChain's `add_texts` ignored `session=`](bugs/langchain-ignores-session.md)
 - [110: LangChain's MMR search omitted a row that was being updated](bugs/langchain-mmr-drops-updated-row.md)
 - [`add_texts` raised `INVALID_ARGUMENT` after it had stored documents](bugs/langchain-partial-add-reports-not-applied.md)
@@ -428,7 +435,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A leader whose entries did not arrive kept leading](bugs/leader-that-cannot-replicate-keeps-leading.md)
 - [After a reboot, a single node waited for an entry that only its learner had](bugs/learner-blocks-sole-voter-after-reboot.md)
 - [`proceed-without` lost a write that a running learner had](bugs/learner-makes-returning-member-drop-write.md)
+- [An increment by a key with fewer collections dropped the others from its chain](bugs/limited-key-increment-drops-collections.md)
 - [A load mismatch hides a dispute, and a wrong row replaces the intact copies](bugs/load-mismatch-hides-dispute.md)
+- [A load mismatch goes unnoticed in a row with a long vector or string](bugs/load-mismatch-missed-for-rows-with-records.md)
 - [A replica with a load mismatch keeps serving its wrong row](bugs/load-mismatch-serves-wrong-row.md)
 - [A replica that loaded changed rows sends them as a checkpoint](bugs/load-mismatch-source-spreads-rows.md)
 - [A loading node refuses reads as `UNAVAILABLE`](bugs/loading-node-refuses-reads-as-unavailable.md)
@@ -451,6 +460,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One follower with a memory alarm refused large updates](bugs/minority-alarm-refuses-updates.md)
 - [71: a rare filter that correlates with the vectors had a recall of 0.87](bugs/minority-filter-recall.md)
 - [A leader with a load mismatch acknowledges writes that are then lost](bugs/mismatched-leader-loses-write.md)
+- [A follower that missed attribute updates aborts at every start](bugs/missed-updates-abort-returning-replica.md)
 - [A single node without `log/` started as an empty database](bugs/missing-log-directory-founds-database.md)
 - [Three steps of erasure and installation lacked a sync or an eviction](bugs/missing-syncs-in-checkpoint-files.md)
 - [During an upgrade, a cut-off node held writes until their timeout](bugs/mixed-cluster-cut-off-write-waits.md)
@@ -458,6 +468,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Forced recoveries by two releases marked the healthy majority as diverged](bugs/mixed-recoveries-stop-majority.md)
 - [During an upgrade, `proceed-without` marked an intact participant as diverged](bugs/mixed-recovery-diverges-survivor.md)
 - [The guide to switching models could revive a deleted note](bugs/model-switch-revives-deleted-note.md)
+- [The documented model switch skipped notes with integer or UUID ids](bugs/model-switch-skips-non-string-ids.md)
 - [A seed that is an alias is not awaited after it has moved to a new member](bugs/moved-alias-revives-membership.md)
 - [63: large `Multiplex` writes on one connection deadlock for 30 s](bugs/multiplex-budget-deadlock.md)
 - [Off-topic recall was 0.82 among large groups of near-duplicates](bugs/near-duplicate-off-topic-recall.md)
@@ -467,6 +478,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The documented nginx configuration repeated changes of keys and aliases](bugs/nginx-repeats-key-and-alias-changes.md)
 - [`list_node_ids` could be empty after the first request](bugs/node-ids-missing-after-first-request.md)
 - [Staged writes that changed no row stayed in memory](bugs/noop-staged-writes-leak-memory.md)
+- [Some `NOT_READY` errors had no `watermark` or `retry_after_ms`](bugs/not-ready-lacks-watermark.md)
 - [Only the first array of a `.npy` file saved in batches was imported](bugs/npy-appended-arrays-dropped.md)
 - [87: two concurrent `.npy` exports left a mismatched pair](bugs/npy-concurrent-exports-mismatch.md)
 - [A `.npy` export under `flock DIRECTORY` never ended](bugs/npy-export-deadlocks-under-flock.md)
@@ -503,6 +515,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [91: a partition of a Delta table imported its deleted rows](bugs/parquet-delta-partition-deleted-rows.md)
 - [90: `part-10` was read before `part-2`](bugs/parquet-directory-order.md)
 - [Parquet import dropped the keys of a map's null values](bugs/parquet-drops-nested-nulls.md)
+- [`import data/*` dropped the column of a directory partitioning](bugs/parquet-glob-drops-directory-partition.md)
 - [`import notes/*` gave all partitions the same ids](bugs/parquet-glob-repeats-range-index.md)
 - [93: an infinite Parquet time was stored as the text of an error](bugs/parquet-infinite-time-error-text.md)
 - [84: Spark's 9999-12-31 was imported as a date in 1816](bugs/parquet-int96-wraps.md)
@@ -521,6 +534,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A Parquet `VARIANT` was stored as its binary encoding](bugs/parquet-variant-imports-encoding.md)
 - [An incomplete layout filled the spare, and a lost shard was never rebuilt](bugs/partial-layout-blocks-spare.md)
 - [A follower that reaches only the leader delays or refuses large updates](bugs/partial-partition-refuses-updates.md)
+- [Partitioned CSV and JSON Lines files lost their partition column](bugs/partitioned-csv-drops-column.md)
 - [On the default index, rare queries between two large topics had a recall of 0.92](bugs/partitioned-two-topic-recall.md)
 - [Clients retried `OVERLOADED` freely beside a pending copy](bugs/pending-copy-bypasses-retry-budget.md)
 - [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
@@ -550,11 +564,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A purge missed entries that a follower had not flushed](bugs/purge-misses-unflushed-entries.md)
 - [A purge through a lagging replica omitted a new member](bugs/purge-omits-new-nodes.md)
 - [A purge on an index node failed with "Directory not empty"](bugs/purge-races-with-shard-removal.md)
+- [A periodic purge slept while checkpoints waited for it](bugs/purge-sleeps-with-storage-lock.md)
 - [A purge that timed out on a copy's indexes left its deleted rows](bugs/purge-timeout-leaves-rows.md)
 - [One flipped bit let a purge succeed with part of a row left](bugs/purge-trusts-damaged-block.md)
 - [Three smaller faults of the Python client](bugs/python-client-leads.md)
 - [A starting node's member list moved the Python client to another database](bugs/python-client-moves-to-other-cluster.md)
 - [106: a pytz datetime was stored one hour off](bugs/pytz-datetime-shifts-instant.md)
+- [A node with `log/` or `rows/` on its own volume could not set its files aside](bugs/quarantine-fails-on-separate-volumes.md)
 - [A staged duplicate that waited during `purge` logged a deleted row](bugs/queued-duplicate-logs-purged-row.md)
 - [Updates whose rows grow while they wait skip the memory check](bugs/queued-updates-abort-replicas.md)
 - [A write that waited behind others of its connection restored a deleted row](bugs/queued-write-restores-row.md)
@@ -574,6 +590,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [73: the first 1,000 harder queries missed the recall](bugs/recall-after-query-change.md)
 - [Recall fell soon after a restart](bugs/recall-falls-after-restart.md)
 - [Recovered entries replaced the last copy of an acknowledged write](bugs/recovered-tail-overwrites-last-copy.md)
+- [`proceed-without` dropped a write that a running learner had](bugs/recovery-ignores-unknown-learner.md)
+- [After `proceed-without`, a follower applied up to the index of a lost entry](bugs/recovery-spreads-lost-commit-position.md)
+- [`proceed-without` stopped a learner as diverged, although no disk was lost](bugs/recovery-stops-answering-learner.md)
 - [A checkpoint with wrong rows still affects its receiver](bugs/refused-checkpoint-affects-receiver.md)
 - [A refused `Multiplex` stream kept its connection window](bugs/refused-stream-keeps-window.md)
 - [A refused write left the session before the state that refused it](bugs/refused-write-leaves-token-behind.md)
@@ -598,6 +617,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [After `member replace`, one old disk revived the old membership for good](bugs/replace-revives-old-members.md)
 - [The save of a replaced index gives rows the terms of other rows](bugs/replaced-index-saves-wrong-rows.md)
 - [The documented benchmark of the interfaces panicked](bugs/replay-example-panics.md)
+- [A node never starts if its log has an update of a damaged record](bugs/replay-waits-for-members.md)
 - [A replayed shard map made index nodes delete their copies](bugs/replayed-map-deletes-copies.md)
 - [A node's own reserve raised a disk alarm that stayed](bugs/reserve-raises-lasting-disk-alarm.md)
 - [A restart during a rebuild to another kind built the new index twice](bugs/restart-builds-new-kind-twice.md)
@@ -615,6 +635,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Restoring one collection took an alias from another](bugs/restore-moves-alias-of-other-collection.md)
 - [`backup --overwrite` during a restore put rows into other collections](bugs/restore-reads-replaced-backup.md)
 - [`restore` reported "nothing was restored" after it had replaced a collection](bugs/restore-repeat-reports-nothing-restored.md)
+- [`backup --resume` completed a damaged `.partial` file](bugs/resume-keeps-damaged-partial-file.md)
 - [`restore --collection` refused a collection that only a later segment had](bugs/resumed-backup-hides-collection.md)
 - [103: a retry at exactly 32 MiB reported an applied write as not applied](bugs/retry-exceeds-request-limit.md)
 - [A write without a `request_id` restored a deleted row](bugs/retry-without-request-id-restores-row.md)
@@ -641,6 +662,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A second leader stall within 3 s takes up to 2 s to fail over](bugs/second-stall-delays-failover.md)
 - [118: clients never used a replica that returned at a new URL](bugs/seed-hides-moved-replica.md)
 - [A member started without seeds if its checkpoint predated the growth](bugs/seedless-member-starts-after-crash.md)
+- [A write that flow control kept in its sender restores a deleted row](bugs/sender-queue-restores-row.md)
 - [With `log/` or `rows/` on another file system, a state transfer repeated forever](bugs/separate-log-volume-blocks-state-transfer.md)
 - [Python paired a set of ids with other rows](bugs/set-of-ids-pairs-wrong-rows.md)
 - [Changes of the shard map returned wrong error codes](bugs/shard-change-error-codes.md)
@@ -654,7 +676,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`shards --wait` hung if its node died](bugs/shards-wait-hangs-on-dead-node.md)
 - [A returning replacement does not stop a revived membership whose log is shorter](bugs/short-fork-keeps-serving.md)
 - [A damaged replica ends its dispute when the opponent loses the end of its log](bugs/shortened-log-ends-dispute.md)
+- [A majority that knew of its lost entries recovered without them](bugs/shortened-majority-hides-lost-writes.md)
 - [A shrink to a divergent replica made its wrong rows the only ones](bugs/shrink-clears-divergence.md)
+- [A shutdown aborts if a large request is still open](bugs/shutdown-aborts-with-open-connections.md)
+- [A closed terminal abandoned the batches of an import](bugs/sighup-abandons-import-batches.md)
 - [A name's second address was never tried if its first was silent](bugs/silent-first-address-blocks-connections.md)
 - [The documented single cookie lost the token of a write](bugs/single-cookie-loses-token.md)
 - [A new single node occasionally never finished its start](bugs/single-founder-never-votes.md)
@@ -699,6 +724,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Index nodes took the member list of a starting or forked log node](bugs/starting-node-lists-only-itself.md)
 - [A read during a state transfer returned an invalid token](bugs/state-transfer-issues-invalid-token.md)
 - [A replica that caught up by a state transfer skipped a `rebuild`](bugs/state-transfer-skips-rebuild.md)
+- [A state transfer takes minutes on busy cores](bugs/state-transfer-waits-for-starved-checkpoint.md)
+- [Behind a TLS proxy, `status` showed running members as unreachable](bugs/status-behind-proxy-shows-unreachable.md)
 - [`status` did not name a full disk](bugs/status-hides-full-disk.md)
 - [126: `status` showed another cluster's node as a ready member](bugs/status-ignores-node-identity.md)
 - [The status page fetches every collection at each refresh](bugs/status-page-fetches-all-collections.md)
@@ -718,6 +745,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [78: filtered recall on tiny vectors was 0.005](bugs/tiny-vectors-filtered-recall.md)
 - [79: the graph's recall on tiny vectors was 0.004, and the metric said 1.0](bugs/tiny-vectors-graph-recall.md)
 - [137: tiny vectors all landed in one shard, and the map never settled](bugs/tiny-vectors-one-shard.md)
+- [Pipelined writes restored deleted rows over TLS, or behind a full TCP window](bugs/tls-pipelined-write-restores-row.md)
 - [A token dropped the rows of one write in hash order](bugs/token-drops-rows-in-hash-order.md)
 - [No critical alert fired while all replicas were down](bugs/total-outage-raises-no-critical-alert.md)
 - [A state transfer ended in a storage failure when its base had moved](bugs/transfer-base-moves.md)
@@ -727,6 +755,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Two clients with large HTTP batches refuse each other on a coordinator](bugs/two-sharded-batches-refuse-each-other.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bugs/two-topic-queries-skip-shards.md)
 - [The TypeScript client downloaded the state of every index with each status](bugs/typescript-client-polls-all-indexes.md)
+- [A leader that no quorum had acknowledged blocked `proceed-without`](bugs/unacknowledged-leader-blocks-recovery.md)
 - [A replica without a quorum keeps deleted rows in its log past the retention](bugs/uncommitted-tail-blocks-retention.md)
 - [47: spares replaced no failed node while a layout waited for memory](bugs/unfit-layout-stops-repairs.md)
 - [If no seed names a replacement, one old disk revives the old membership](bugs/unnamed-replacement-loses-writes.md)
@@ -735,6 +764,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [52: one unreadable log block kept a replica down](bugs/unreadable-log-block-stops-replica.md)
 - [One unreadable block in a row file keeps a replica down](bugs/unreadable-row-file-stops-replica.md)
 - [Temporary read errors at the log's end lost acknowledged writes](bugs/unreadable-tail-loses-acknowledged-writes.md)
+- [On very small index nodes, a layout of rows with long strings never finishes](bugs/unsaved-long-values-block-layout.md)
 - [A bad block that holds no entry keeps the cluster down after a reboot](bugs/unused-bad-block-stops-cluster.md)
 - [A wrong replica served indefinitely against two intact ones](bugs/unverified-replica-keeps-wrong-rows-serving.md)
 - [65: an attribute update removed the session's fresh note from its token](bugs/update-evicts-own-row.md)
@@ -748,6 +778,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A replica forgets its dispute when it is upgraded from 0.2.0](bugs/upgraded-replica-forgets-dispute.md)
 - [A sole voter from an earlier release set its damaged rows aside](bugs/upgraded-sole-voter-drops-rows.md)
 - [Python refused subclasses of `UUID` as attributes](bugs/uuid-subclass-refused.md)
+- [Under uWSGI's default fork, a worker with an inherited Python client could hang](bugs/uwsgi-worker-hangs-on-interpreter-lock.md)
 - [In uWSGI workers, every request of an inherited Python client timed out](bugs/uwsgi-worker-inherits-dead-connections.md)
 - [A semicolon in a file's only multiline note made `import` refuse it](bugs/valid-multiline-csv-is-refused.md)
 - [Writes that waited for a shard's memory blocked other requests](bugs/waiting-upserts-block-other-requests.md)
