@@ -25,7 +25,7 @@ that it reproduced on the release candidate. The proposed fixes come from readin
 | 9 | After a reboot every seed must answer, and an unreadable log waits for peers | B | A silent seed or an unreadable block may hold a later membership or an acknowledged write, and [looks the same if it does not](../../bugs/restart-during-refill.md). |
 | 10 | A bad block after the log's end stops the cluster after an orderly shutdown | A | `an_orderly_close_shows_the_later_blocks_of_only_its_segment_to_be_unused` |
 | 11 | The same after a power loss | C | Sync `flushed-end` before each acknowledgment. Blocks after it then hold no acknowledged entry. It costs a second fsync. |
-| 12 | A returning member with an unacknowledged write stays stopped | C | Move its files aside and rejoin, as a divergent node does. |
+| 12 | A returning member with an unacknowledged write stays stopped | C | It [cannot tell whether that write committed](../../bugs/unacknowledged-write-stops-returning-member.md), but the operator has accepted the loss. Move its whole directory aside, exempt from purges, and rejoin. |
 | 13 | Silent seeds, diverged nodes and branches refuse `proceed-without` | B | Any of them may belong to a history that is still committing. Only the operator can say which one to give up. |
 | 14 | Seeds must list all members; a restored founder waits only 4 s for later ones | B | Its disk and settings [equal those of a node that never grew](../../bugs/snapshot-restores-founder-without-seeds.md), which must start. |
 | 15 | Each membership change ends with a rolling restart | C | Only `seeds` in a configuration file are reread. Give `--seeds` and `cluster up` a file too. |
@@ -44,7 +44,7 @@ that it reproduced on the release candidate. The proposed fixes come from readin
 | 28 | A lost shard or the first layout waits for memory | B | A copy that does not fit cannot be built, and trying [exhausts the node that serves the others](../../bugs/repair-overfills-survivor.md). |
 | 29 | A write of over 128 MiB delays sharded searches | D | They are late, not wrong. |
 | 30 | A drained index node that restarts within 5 s stays leaving | A | `a_drained_node_that_restarts_at_once_joins_as_a_new_node` |
-| 31 | An index node joins a restored cluster only if all seeds answer | C | Have `restore` record the source's cluster id, and let nodes of that cluster follow it. |
+| 31 | An index node joins a restored cluster only if all seeds answer | B | [A test copy at a reused URL gives the same answers](../../bugs/index-node-never-joins-restored-cluster.md) while the original is down. |
 | 32 | A client does so only if all members answer | B | A restored copy at some URLs looks the same whether the old cluster is gone or only cut off. |
 | 33 | Unsent responses get an eighth of the memory; only 15 streams of a connection wait | B | Memory is finite, so some bound must exist. Past it a request is refused and changes nothing. |
 | 34 | Failover can take 352 ms, or 1 s more after a split vote | D | |
@@ -65,7 +65,7 @@ that it reproduced on the release candidate. The proposed fixes come from readin
 | 49 | No proxy may repeat a `PUT` or `DELETE` without a `request_id` | B | The copy has the bytes of a new request. |
 | 50 | A search "covers" own writes, and scores only 16 of them exactly | C | Score exactly all rows since the session's first write, or search exactly. The token cannot name more. |
 | 51 | `timeout_ms` limits only the wait of a `Dump` | C | End the stream at a `timeout_ms` that the caller has set. |
-| 52 | With one of three members down, a reboot of another stops the cluster | B | [Its disk may be an older copy](../../bugs/reboot-with-member-down-stops-majority.md), and both survivors have the same state either way. |
+| 52 | With one of three members down, a crash of another's machine stops the cluster | B | [Its disk may be an older copy](../../bugs/reboot-with-member-down-stops-majority.md), and both survivors have the same state either way. For a planned reboot, see 102. |
 
 Where the manual of 0.3.0 promised less than the project's goals:
 
@@ -89,7 +89,7 @@ Own fresh rows are in 50, lost tokens in 1 and 57, and the failure of a minority
 | 61 | A node of 0.3.0 ignores new gRPC fields of a generated client, such as a condition's `collection` | C | Accept those fields only in new methods, which 0.3.0 refuses. |
 | 62 | Loads, writes, new copies and reboots are slower; huge writes raise the p99; scoped and large text searches; the unpaced purge | D | |
 | 63 | Without a `request_id`, a delay in a proxy is unseen, and two undelayed copies both apply | B | The node gets the same bytes at the same times as for a new write. |
-| 64 | The same for a write that flow control keeps in its sender | C | [End the streams that were full during a stall](../../bugs/sender-queue-restores-row.md). |
+| 64 | A write that a full `Multiplex` stream keeps in its sender undoes a later one | A | `fixed/sender_queue_restores_row.py`. For other calls, see 103 and 104. |
 | 65 | A delayed write without a `request_id` can be refused without a conflict | C | Keep the rows of costly writes too, and a longer history. The refusal is safe to retry. |
 | 66 | The guard of deletes overlooks a long filter that every row matches (*run*) | C | [Refuse at the step limit](../../bugs/long-tautology-deletes-all-rows.md). |
 | 67 | Tenants share ids, so a refusal reveals one | C | Make the scope part of a row's key. |
@@ -125,10 +125,20 @@ The other entries of the known issues:
 | 92 | One filtered count was too high by one | C | [No cause is known](../../bugs/count-off-by-one.md). Testing each counted row against the filter would exclude a stale index entry. |
 | 93 | A replica aborts while it catches up with attribute updates | A | `a_checkpoint_starts_within_entries_that_copy_many_vectors` |
 | 94 | A layout of long strings stays unfinished on small index nodes | A | `little_free_memory_makes_a_checkpoint_due_and_the_writer_wait_for_the_running_one` |
-| 95 | An unacknowledged leader blocks `proceed-without` | C | Count it as a leader only for the contact timeout after its election. |
-| 96 | `proceed-without` does not ask a learner that no remaining voter knows of | C | Let a learner report to its seeds, and refuse while such a report is newer. |
-| 97 | An emptied fork did not rejoin | C | No cause is confirmed. The leader should restart a replication that a rejection has ended. |
-| 98 | A state transfer took over 90 s on an overloaded machine | C | Raise the priority of the checkpoint thread, for which Raft waits. |
-| 99 | An emptied node of 400 MiB was killed in a state transfer | C | No cause is confirmed. Bound the transfer's buffers by the free memory. |
+| 95 | An unacknowledged leader blocks `proceed-without` | A | `a_leader_without_an_acknowledgement_is_forgotten_after_the_contact_timeout` |
+| 96 | `proceed-without` does not ask a running learner that no remaining voter knows of | A | `a_forced_recovery_asks_a_learner_that_its_coordinator_does_not_list` |
+| 97 | An emptied fork did not rejoin | A | `only_a_vote_that_deposes_the_leader_ends_its_replication` |
+| 98 | A state transfer took over 90 s on an overloaded machine | A | `checkpoints_are_paced_but_have_the_priority_of_the_writer` |
+| 99 | An emptied node of 400 MiB was killed in a state transfer | A | The test of 94. [Its peak fell](../../bugs/missed-updates-abort-returning-replica.md) from up to 417 MiB to 179; the kill itself was not repeated. |
 | 100 | `shards remove-node --wait` was unfinished after 135 s | C | No cause is known, so it first needs a reproduction. |
 | 101 | `tidegate status` shows members behind a TLS proxy as unreachable | A | `status_behind_a_tls_proxy_shows_the_reports_of_plaintext_members` |
+
+What the latest fixes leave:
+
+| # | Limit | Verdict | Test, argument or smallest fix |
+|--:|---|:-:|---|
+| 102 | With one of three members down, a planned reboot of another stops the cluster | C | Let it [hand its final state to the survivor](../../bugs/reboot-with-member-down-stops-majority.md), which vouches for its disk once. |
+| 103 | A unary call without a `request_id` that waits in its sender undoes a later write | B | The library sends it as [a new call](../../bugs/sender-queue-restores-row.md), even on another connection. |
+| 104 | So can a write on a stream that other calls of its connection hold back | C | Apply the rule of 64 to every stream of a connection that was full. |
+| 105 | Most writes were once refused for 130 s from the start of a purge at 50M rows | C | No cause is confirmed. Pace the purge by the disk's latency. |
+| 106 | An increment's key must allow all collections of its base; `cluster init` needs every seed | B | The key cannot read what is missing, and a silent seed may have a cluster. |
