@@ -21,6 +21,7 @@ bytes, so it gives both the same result. [The check for such files](csv-stray-qu
 `Total` followed by `3,000 USD` is such a note. An existing test expected that to be accepted, and now has `about 3,000 USD`; the new test has the original.
 
 **What remains.** With any delimiter, the merge goes unnoticed if the lost id is the only one that is not an integer and looks like words, or if another multiline record shows
-that the writer quotes. Those are the bytes of ordinary notes, such as `Hi Ann,` followed by `thanks, Bob`. This is [a limit](../../docs/reference/limits.md#indistinguishable-cases).
+that the writer quotes. Those are the bytes of ordinary notes, such as `Hi Ann,` followed by `thanks, Bob`. This is [a limit](../../docs/reference/limits.md#indistinguishable-cases),
+and `tests/known_bugs/deterministic/csv_stray_quotes_beside_multiline_cell.py` is its expected failure.
 
 **Test.** `comma_separated_line_with_another_id_needs_evidence_of_quoting`. The tester's script failed before the fix, and now sees the refusal.
