@@ -88,7 +88,7 @@ Checked by a model that wrote none of them, by reading each difference. Tests th
 | The simulation's fault injector | A founder with an empty log counts as a lost disk. | **Narrower:** it no longer loses another disk just after the founding. Such a cluster now waits for an operator by design, which `lost_logs.rs` tests for emptied majorities. |
 | The same | It repeats the addition of a member that is still a learner after the faults. | **Weaker:** it does not check that the undone promotion was uncommitted. The checks of writes and rows are the same. |
 | `a_slow_unreachable_or_stopped_relay_holds_up_no_other_follower` | Its count of the leader's bytes moved to the simulation. | The same sizes and limit. **Narrower:** there the follower was never a slow relay, and the cluster has no secret. The test still requires the catch-up. |
-| `refuse_recovery_behind_learner` | The lagging voter first receives the learner's entry. | Right for the guard that it tests. If no remaining voter knows of a learner, a forced recovery does not ask it, and no test shows that. |
+| `refuse_recovery_behind_learner` | The lagging voter first receives the learner's entry. | Right for the guard that it tests. A forced recovery [now also asks a learner](../../bugs/recovery-ignores-unknown-learner.md) that no remaining voter knows, and two tests in `learners.rs` cover that. |
 
 ### As strict
 
@@ -106,3 +106,48 @@ Checked by a model that wrote none of them, by reading each difference. Tests th
 | Three Python tests of the connection's thread | They patch and observe `_thread` instead of `threading`. | They follow the client, with the same assertions and timeout. |
 | `dump_rows` in `keys.rs`, and the checker's dump | They send `max_cluster_version`. | A new test covers a caller that sends none. |
 | The checker's messages, and `check_schedule` | More evidence of a failure | No condition changed. |
+
+## Changes since 07addaee
+
+Checked by a model that wrote none of them, by reading each difference. It ran no Rust test. Tests that only gained cases or assertions are not listed.
+
+### Weaker or narrower
+
+| Test | Change | Verdict |
+|---|---|---|
+| `the_start_advances_once_the_waiting_bytes_have_been_read` | Deleted with its rule | **Weaker:** no test checks that [the refusals on a busy pipelining connection](../../bugs/pipelined-writes-refused-after-pause.md) end. In one run with 8 outstanding writes, 44 were refused before the node closed the connection, and none at 07addaee. |
+| `a_repeat_of_each_command_gets_its_first_result_under_overload` | It sends the refused repeat until one is shed. | **Weaker:** a node that sheds only some repeats passes. Every answer must still be the first result. |
+| `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | The leader is blocked until the follower has reported. | **Narrower:** a node that has just restarted can still download from the leader. The manual promises no source. |
+| `multiline_text_with_delimiters_is_accepted` | One note gained a word. | **Narrower,** as the product is: the old note is [now refused](../../bugs/csv-stray-quote-merges-short-row.md), which a new test asserts. |
+
+### Deleted scripts
+
+Each passed once on a release build with the fixes.
+
+| Script | The test of its case | Verdict |
+|---|---|---|
+| `csv_stray_quote_merges_short_row` | `comma_separated_line_with_another_id_needs_evidence_of_quoting` | As strict. It has both cases, and calls the reader instead of the command. |
+| `increment_after_directory_rollback` | `increment_is_refused_if_its_base_has_an_undone_change` | Stricter: it requires the refusal, also after an undone delete. |
+| `damaged_record_stops_single_node` | `a_single_node_refuses_writes_that_need_damaged_rows_and_recovers_after_their_deletion` | Stricter in its checks. A rebuild at the start reads the damage, instead of a training on a running node. |
+| `load_mismatch_missed_for_rows_with_records` | `scrubbing_finds_a_wrong_record_with_a_valid_crc_and_the_replica_is_rebuilt`, and two tests of the store | **Weaker** in time, with 90 s instead of 5. It adds the rebuild, but has three nodes instead of one. |
+| `unacknowledged_leader_blocks_recovery` | `a_leader_without_an_acknowledgement_is_forgotten_after_the_contact_timeout` | Exact, but **narrower:** its Raft metrics come from no real election. |
+| `unsaved_long_values_block_layout` | `little_free_memory_makes_a_checkpoint_due_and_the_writer_wait_for_the_running_one` | **Weaker:** it has one store, and no index node or layout. |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| The harnesses, and `test_known_bugs.py` | A panic or a failed wrapper fails the test. | Stricter |
+| Eight refused upserts, the shutdown of a leader, the purge through a lagging replica, the token from the future, the queued updates, the stream's model | [They require one outcome.](vacuous-checks.md#checks-that-could-not-fail) | Stricter. The purge is repeated, but its failure used to pass. |
+| The simulation's scenarios and its addition of members | A healed partition, a slow relay, a secret, fewer repeats | Stricter, with the same seeds and limits |
+| `killed_import_overwrites_repeat` | Moved to `fixed` | Stricter: it must pass. |
+| `assert_majority_stops_revived_founders`, `a_lost_write_is_reported` | They erase the flush records. | As strict. With the records the nodes now wait, which `lost_logs.rs` tests. |
+| `found_with_two_of_five`, `members_are_founded_added_replaced_and_removed` | The seeds answer during the founding. | As strict. A new test covers the refusal beside a silent seed. |
+| `another_version_repairs_nothing_and_the_next_start_reports_the_damage` | An update meets the damage, instead of a reader. | As strict. A reader now waits, which a new test covers. |
+| `session_token_covers_every_answer_and_never_decreases`, and Python's mock node | A read below the token must fail. | Stricter. A write now returns the older token. |
+| `restore_from_a_stalled_stream_sends_keepalives_and_handles_a_signal` | It expects SIGTERM instead of exit status 1. | As exact, of the new behavior |
+
+### Promises
+
+One sentence of `consistency.md` changed: only a read with a token from the future gets `NOT_READY`, and a write commits.
+Read literally, the old sentence promised more. The behavior is the same: release 0.3.0, 07addaee and the new build each refused the read, and committed the write before the token's timestamp.

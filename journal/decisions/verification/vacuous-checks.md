@@ -77,7 +77,7 @@ These are from [the review of changed tests](changed-tests.md).
 | A slow uplink, the three scheduler scripts, the hybrid search's 30 s | **Still weaker.** Each limits elapsed time on real threads, which load alone exceeds. |
 | A node that is filled with long strings | **Still missing.** Such strings now leave the memory, so the old workload cannot fill a node. |
 | A second lost disk just after the founding | **Still narrower.** That cluster waits for an operator by design. |
-| A learner that no remaining voter knows | **Still untested.** |
+| A learner that no remaining voter knows | [Fixed, with two tests.](../../bugs/recovery-ignores-unknown-learner.md) |
 
 ## The previous reviewer's changes
 
