@@ -153,3 +153,25 @@ fn searches_are_exact_while_keys_are_reused_and_segments_merge() {
     let max_ordinal_bytes = 2 * 20_000 * size_of::<u32>();
     assert!(index.get_memory_bytes() <= max_ordinal_bytes);
 }
+
+#[test]
+fn a_merged_segment_counts_no_document_of_the_tail_or_of_a_later_time() {
+    let index = TextIndex::new(None);
+    let documents = Vec::from_iter((0..10).map(|key| {
+        let text = format!("refund {}", "late ".repeat(key as usize));
+        (key, Arc::new(Document::new(index.get_hash_seed(), [text])))
+    }));
+    let terms = TermSet::new("refund late");
+    let reader = index.open_reader(documents[..8].to_vec());
+    let expected = Bm25Query::new(&reader, &terms).score_document(&documents[1].1);
+    // Each document's timestamp is its key.
+    for (timestamp, batch) in (0..).zip(documents.chunks(1)) {
+        index.insert(Segment::build(batch).with_max_timestamp(timestamp));
+    }
+    while index.compact() {}
+    assert!(index.list_segments().len() <= 2);
+    let mut reader = index.open_reader(documents[6..8].to_vec());
+    reader.restrict_recent_segments(6, |key| key < 8);
+    let score = Bm25Query::new(&reader, &terms).score_document(&documents[1].1);
+    assert_eq!(score, expected);
+}

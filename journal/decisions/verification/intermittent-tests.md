@@ -10,6 +10,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 |---|---|
 | Any run of `faults_quick`, with a violation in a text search or a count | [The save of a replaced index](../../bugs/replaced-index-saves-wrong-rows.md) |
 | `a_lagging_member_takes_no_state_from_an_undetected_fork` | [A purge on a deposed leader](../../bugs/deposed-leader-never-purges-log.md) |
+| `text_scores_do_not_depend_on_rows_outside_the_scope` | [BM25 counted rows that left the tail twice](../../bugs/text-statistics-count-rows-twice.md) |
 | `keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults` | [A state transfer waited for a starved thread](../../bugs/state-transfer-waits-for-starved-checkpoint.md) |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.

@@ -61,12 +61,14 @@ impl ManagedTextIndex {
 }
 
 impl TrackedIndex<ManagedTextIndex> {
-    /// Returns a reader that has every visible row of `table`, which the index must cover.
+    /// Returns a reader that has every visible row of `table`, which the index must cover. Its
+    /// statistics count each of them once, and no row that was committed later.
     pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
         let ManagedTextIndex {
             index, tail_cache, ..
         } = &self.structure;
-        let slots = self.backlog.copy_tail(table.get_timestamp());
+        let mut slots = self.backlog.copy_tail(table.get_timestamp());
+        slots.retain(|&slot| table.is_visible(slot));
         let rows = Vec::from_iter(table.read_rows(slots.into_iter()));
         let mut tail = Vec::with_capacity(rows.len());
         for ((slot, row), cached) in rows.iter().zip(tail_cache.find_documents(&rows)) {
@@ -89,7 +91,12 @@ impl TrackedIndex<ManagedTextIndex> {
             };
             tail.push((slot.0, document));
         }
-        Ok(index.open_reader(tail))
+        // The indexer runs meanwhile, so the segments can have rows of the tail, and later ones.
+        let min_timestamp = (rows.iter().map(|(_, row)| row.commit_timestamp))
+            .fold(table.get_timestamp().next(), Timestamp::min);
+        let mut reader = index.open_reader(tail);
+        reader.restrict_recent_segments(min_timestamp.0, |key| table.is_visible(Slot(key)));
+        Ok(reader)
     }
 
     /// Returns a superset of the rows at `watermark` whose attribute `name` has all `terms`, or
@@ -189,8 +196,10 @@ impl DerivedIndex for ManagedTextIndex {
                     (slot.0, cached.unwrap_or_else(tokenize))
                 },
             );
+            let max_timestamp = rows.iter().map(|(_, row)| row.commit_timestamp.0).max();
+            let segment = Segment::build(&Vec::from_iter(documents));
             self.index
-                .insert(Segment::build(&Vec::from_iter(documents)));
+                .insert(segment.with_max_timestamp(max_timestamp.unwrap_or(0)));
             if let Some((_, last_row)) = rows.last() {
                 self.tail_cache.evict_documents(last_row.commit_timestamp);
             }

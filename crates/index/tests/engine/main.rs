@@ -12,5 +12,6 @@ mod recall;
 mod recovery;
 mod search;
 mod text;
+mod text_statistics;
 mod unusual_vectors;
 mod watermarks;

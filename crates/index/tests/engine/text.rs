@@ -132,7 +132,7 @@ fn a_new_text_index_delays_no_other_read_and_then_makes_match_cheap() {
     assert_eq!(fixture.engine.get_status().inserted_rows, inserted_rows);
 }
 
-fn open_text_view(fixture: &Fixture) -> ReadView {
+pub fn open_text_view(fixture: &Fixture) -> ReadView {
     let target = ReadTarget::Search {
         collection: COLLECTION,
         indexes: IndexSet::for_text_search(true),

@@ -119,7 +119,7 @@ impl<'a> Bm25Query<'a> {
         let (mut document_count, mut total_length) = (0, 0);
         let (mut lists, mut tail_matches) = (Vec::new(), Vec::new());
         for (segment_index, segment) in reader.segments.iter().enumerate() {
-            let subset = reader.subsets.get(segment_index);
+            let subset = reader.subsets.get(segment_index).and_then(Option::as_ref);
             document_count += subset.map_or(segment.nonempty_count, |subset| subset.nonempty_count);
             total_length += subset.map_or(segment.total_length, |subset| subset.total_length);
             for (term_index, term) in query_terms.iter_mut().enumerate() {

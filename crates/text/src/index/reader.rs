@@ -12,8 +12,8 @@ pub struct TextReader {
     pub(super) segments: Arc<Vec<Arc<Segment>>>,
     pub(super) hash_seed: u64,
     pub(super) tail: Vec<(u32, Arc<Document>)>,
-    /// One for each segment if the statistics are restricted, and otherwise empty.
-    pub(super) subsets: Vec<DocumentSubset>,
+    /// By segment. All documents of a segment without a subset count toward the statistics.
+    pub(super) subsets: Vec<Option<DocumentSubset>>,
 }
 
 /// The documents of a segment that count toward the statistics.
@@ -23,6 +23,19 @@ pub(super) struct DocumentSubset {
     pub is_member: Vec<bool>,
     pub nonempty_count: usize,
     pub total_length: u64,
+}
+
+impl DocumentSubset {
+    fn new(segment: &Segment, mut is_included: impl FnMut(u32) -> bool) -> Self {
+        let mut subset = Self::default();
+        subset.is_member = Vec::from_iter((0..).zip(&segment.lengths).map(|(ordinal, &length)| {
+            let is_member = segment.get_live_key(ordinal).is_some_and(&mut is_included);
+            subset.nonempty_count += usize::from(is_member && length > 0);
+            subset.total_length += u64::from(is_member) * u64::from(length);
+            is_member
+        }));
+        subset
+    }
 }
 
 impl TextReader {
@@ -35,16 +48,28 @@ impl TextReader {
     /// twice. A search may then omit the other documents. This visits every document.
     pub fn restrict_statistics(&mut self, mut take_key: impl FnMut(u32) -> bool) {
         self.tail.retain(|(key, _)| take_key(*key));
+        let create_subset =
+            |segment: &Arc<Segment>| Some(DocumentSubset::new(segment, &mut take_key));
+        self.subsets = self.segments.iter().map(create_subset).collect();
+    }
+
+    /// In each segment that has a document from `min_timestamp` or later, makes the statistics count
+    /// only the documents that pass `is_visible` and are not in the tail. This visits every document
+    /// of those segments.
+    pub fn restrict_recent_segments(
+        &mut self,
+        min_timestamp: u64,
+        is_visible: impl Fn(u32) -> bool,
+    ) {
+        let is_recent = |segment: &Arc<Segment>| segment.max_timestamp >= min_timestamp;
+        if !self.segments.iter().any(is_recent) {
+            return;
+        }
+        let mut tail_keys = Vec::from_iter(self.tail.iter().map(|(key, _)| *key));
+        tail_keys.sort_unstable();
+        let is_included = |key| is_visible(key) && tail_keys.binary_search(&key).is_err();
         let create_subset = |segment: &Arc<Segment>| {
-            let mut subset = DocumentSubset::default();
-            subset.is_member =
-                Vec::from_iter((0..).zip(&segment.lengths).map(|(ordinal, &length)| {
-                    let is_member = segment.get_live_key(ordinal).is_some_and(&mut take_key);
-                    subset.nonempty_count += usize::from(is_member && length > 0);
-                    subset.total_length += u64::from(is_member) * u64::from(length);
-                    is_member
-                }));
-            subset
+            is_recent(segment).then(|| DocumentSubset::new(segment, is_included))
         };
         self.subsets = self.segments.iter().map(create_subset).collect();
     }

@@ -32,6 +32,8 @@ pub struct Segment {
     pub(super) total_length: u64,
     /// The number of documents that have a term.
     pub(super) nonempty_count: usize,
+    /// When the newest document was written, or zero if every reader is at a later time.
+    pub(super) max_timestamp: u64,
     removed_bits: Vec<AtomicU64>,
     removed_count: AtomicUsize,
     /// Ascending by hash, and followed by a sentinel.
@@ -117,6 +119,15 @@ impl Segment {
         segment.finish_terms()
     }
 
+    /// Records when the newest document was written, for
+    /// [`TextReader::restrict_recent_segments`](super::TextReader::restrict_recent_segments).
+    pub fn with_max_timestamp(self, max_timestamp: u64) -> Self {
+        Self {
+            max_timestamp,
+            ..self
+        }
+    }
+
     /// Copies the documents of `inputs` that are not removed and whose keys pass `is_included`. It
     /// calls `on_term` after each term.
     pub fn extract(
@@ -185,7 +196,9 @@ impl Segment {
                 })
             }))
         }));
-        let mut output = Self::from_documents(keys, lengths);
+        let max_timestamp = inputs.iter().map(|input| input.max_timestamp).max();
+        let mut output =
+            Self::from_documents(keys, lengths).with_max_timestamp(max_timestamp.unwrap_or(0));
         let impacts = output.get_impact_function();
 
         // For each input that has terms left: its next hash, its index and the index of that term.

@@ -1,0 +1,102 @@
+//! BM25's statistics count each row of the view's watermark once, wherever the indexer is.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use tidegate_core::preemption::set_scheduler;
+use tidegate_core::{IndexKind, Metric};
+use tidegate_filter::Scope;
+use tidegate_index::{ReadView, SearchQuery, TextQuery};
+
+use crate::fixture::*;
+use crate::text::{create_row, open_text_view, set_text_attributes};
+
+const ROW_COUNT: u64 = 400;
+
+thread_local! {
+    /// The fixture whose indexer empties the tail when the search on this thread next yields.
+    static PAUSED_FIXTURE: RefCell<Option<Rc<Fixture>>> = const { RefCell::new(None) };
+}
+
+fn write_rows(fixture: &mut Fixture, numbers: Range<u64>) {
+    let rows = Vec::from_iter(numbers.map(|number| {
+        let words = "late ".repeat(number as usize % 5);
+        let attributes = format!(r#"{{"body":"refund {words}","tenant":"a"}}"#);
+        create_row(number, attributes)
+    }));
+    fixture.write(&rows, &[]);
+}
+
+/// Returns a paused fixture with `ROW_COUNT` rows, of which the last `tail_count` are in the tail.
+fn create_fixture(tail_count: u64) -> Fixture {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+    set_text_attributes(&mut fixture, &["body"]);
+    write_rows(&mut fixture, 0..ROW_COUNT - tail_count);
+    drop(open_text_view(&fixture));
+    fixture.wait_until_indexed();
+    fixture.engine.set_paused(true);
+    write_rows(&mut fixture, ROW_COUNT - tail_count..ROW_COUNT);
+    fixture
+}
+
+fn index_tail(fixture: &Fixture) {
+    fixture.engine.set_paused(false);
+    fixture.wait_until_indexed();
+}
+
+/// Calls `check` with a text search and a hybrid search, each without and with a scope.
+fn check_each_search(check: impl Fn(&dyn Fn(&ReadView) -> Vec<f32>)) {
+    let text = TextQuery::parse("refund late", None).unwrap();
+    let (vector, scope) = (
+        generate_vector(1),
+        Scope::parse(r#"{"tenant":"a"}"#).unwrap(),
+    );
+    for vector in [&[], &vector[..]] {
+        for scope in [None, Some(&scope)] {
+            let query = SearchQuery {
+                text: Some(&text),
+                filter: scope.map(Scope::get_filter),
+                scope,
+                is_exact: true,
+                ..build_query(vector, ROW_COUNT as usize)
+            };
+            check(&|view| {
+                let scores = Vec::from_iter(view.search(&query).unwrap().map(|hit| hit.score));
+                assert_eq!(scores.len(), query.k);
+                scores
+            });
+        }
+    }
+}
+
+#[test]
+fn a_row_that_leaves_the_tail_during_a_search_counts_once() {
+    set_scheduler(|| {
+        PAUSED_FIXTURE.take().inspect(|fixture| index_tail(fixture));
+        Ok(())
+    });
+    let indexed_fixture = create_fixture(0);
+    check_each_search(|list_scores| {
+        let expected = list_scores(&open_text_view(&indexed_fixture));
+        let fixture = Rc::new(create_fixture(200));
+        let view = open_text_view(&fixture);
+        // The search yields after it has copied the tail, and before it opens the segments.
+        PAUSED_FIXTURE.set(Some(Rc::clone(&fixture)));
+        let scores = list_scores(&view);
+        assert!(PAUSED_FIXTURE.take().is_none());
+        assert_eq!(scores, expected);
+    });
+}
+
+#[test]
+fn rows_that_are_indexed_after_the_watermark_do_not_count() {
+    check_each_search(|list_scores| {
+        let mut fixture = create_fixture(0);
+        let view = open_text_view(&fixture);
+        let expected = list_scores(&view);
+        write_rows(&mut fixture, ROW_COUNT..2 * ROW_COUNT);
+        index_tail(&fixture);
+        assert_eq!(list_scores(&view), expected);
+    });
+}
