@@ -9,8 +9,8 @@ values to keep is empty. `"delete_filter": null` succeeded and deleted nothing.
 `null` was read as an absent field.
 
 **Fix:** The guard folds empty lists too, in linear time. It then searches for a row that fails the filter
-(`filter/src/tautology.rs`), which also refuses `a = 1 or a != 1`. The search stops after 131,072 steps and accepts the filter, since
-the problem is coNP-complete. It never refuses a filter that some row could fail. The check runs before the log, so
+(`filter/src/tautology.rs`), which also refuses `a = 1 or a != 1`. The search has a step limit, since
+the problem is coNP-complete. It accepted the filter at that limit, which was [another bug](long-tautology-deletes-all-rows.md). The check runs before the log, so
 logged commands keep their effect.
 
 **Rejected:** Refusing every empty `$nin`. `{"user": 7, "tag": {"$nin": []}}` is a sound way to delete one user's rows.

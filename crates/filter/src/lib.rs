@@ -179,9 +179,13 @@ impl Filter {
     }
 
     /// Like [`is_empty`](Self::is_empty), but also recognizes conditions that complement each other,
-    /// which can take about a millisecond. It never returns true if some row could fail the filter.
-    pub fn is_tautology(&self) -> bool {
-        self.is_empty() || tautology::is_tautology(&self.expression)
+    /// which can take tens of milliseconds. It never returns true if some row could fail the filter.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` if the filter is too complex to decide within the step limit.
+    pub fn is_tautology(&self) -> Result<bool> {
+        Ok(self.is_empty() || tautology::is_tautology(&self.expression)?)
     }
 
     /// Returns each condition of the form `$eq` or `$in` that every matching row must satisfy, if

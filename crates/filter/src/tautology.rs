@@ -2,122 +2,221 @@
 //!
 //! The search looks for a *counterexample*: results of the conditions that fail the filter and do not
 //! contradict each other. It errs only toward finding one.
+//!
+//! It first assumes the results that need no choice. An attribute stays missing unless one of them
+//! requires a value, and the search branches only on the choices that missing attributes do not
+//! satisfy. Most long filters therefore need few branches or none.
 
+use std::cell::Cell;
 use std::collections::HashMap;
+
+use tidegate_core::{Error, Result};
 
 use crate::expression::{Comparison, Condition, Expression};
 use crate::scalar::Scalar;
 
-/// The steps after which a counterexample is assumed, since the problem is coNP-complete.
-const MAX_STEPS: usize = 1 << 17;
+/// The steps after which the search fails, since the problem is coNP-complete. A step costs about as
+/// much as comparing two conditions.
+const MAX_STEPS: usize = 1 << 22;
+/// The steps of looking an attribute up by its name.
+const LOOKUP_STEPS: usize = 4;
+/// The steps of a consistency check, apart from its comparisons.
+const CHECK_STEPS: usize = 32;
 
 /// A condition, and the result that it must have.
-type Literal<'a> = (&'a Condition, bool);
+struct Literal<'a> {
+    condition: &'a Condition,
+    result: bool,
+    /// Whether this literal or an earlier one rules out that the attribute is missing.
+    is_value_required: bool,
+    /// For an `In` list, the key that satisfied the last check. The next one starts there.
+    key_index: Cell<usize>,
+}
 
-/// A stack of operands that must each have `result`.
+/// Operands of which at least one must have `result`.
 #[derive(Clone, Copy)]
-struct Goals<'a, 'b> {
+struct Choice<'a> {
     operands: &'a [Expression],
     result: bool,
-    next: Option<&'b Goals<'a, 'b>>,
 }
 
+#[derive(Default)]
+struct StepCounter(Cell<usize>);
+
+impl StepCounter {
+    fn add_steps(&self, step_count: usize) {
+        self.0.set(self.0.get() + step_count);
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.0.get() > MAX_STEPS
+    }
+}
+
+#[derive(Default)]
 struct Search<'a> {
     literals: HashMap<&'a str, Vec<Literal<'a>>>,
-    step_count: usize,
+    /// The choices on which the search has not branched.
+    choices: Vec<Choice<'a>>,
+    steps: StepCounter,
 }
 
-pub(crate) fn is_tautology(expression: &Expression) -> bool {
-    let mut search = Search {
-        literals: HashMap::new(),
-        step_count: 0,
-    };
-    !search.can_satisfy(Goals {
-        operands: std::slice::from_ref(expression),
-        result: false,
-        next: None,
-    })
+pub(crate) fn is_tautology(expression: &Expression) -> Result<bool> {
+    let mut search = Search::default();
+    match search.can_satisfy(expression, false) {
+        false if search.steps.is_exhausted() => Err(Error::invalid_argument(
+            "filter is too complex to verify that it does not match every row; \
+             send its alternatives in separate requests",
+        )),
+        has_counterexample => Ok(!has_counterexample),
+    }
 }
 
 impl<'a> Search<'a> {
-    fn can_satisfy(&mut self, mut goals: Goals<'a, '_>) -> bool {
-        let (mut expression, operands) = loop {
-            match (goals.operands.split_first(), goals.next) {
-                (Some(split), _) => break split,
-                (None, Some(next)) => goals = *next,
-                (None, None) => return true,
-            }
+    /// Returns whether `expression` can have `result` together with the literals and choices so far.
+    /// It returns false once the steps are exhausted.
+    fn can_satisfy(&mut self, expression: &'a Expression, result: bool) -> bool {
+        if self.steps.is_exhausted() {
+            return false;
+        }
+        let (choice_count, mut names) = (self.choices.len(), Vec::new());
+        self.assume_result(expression, result, &mut names);
+        names.sort_unstable();
+        let is_satisfied = names
+            .chunk_by(|left, right| left == right)
+            .all(|names| is_consistent(&self.literals[names[0]], &self.steps))
+            && self.can_satisfy_choices();
+        self.choices.truncate(choice_count);
+        for name in names {
+            self.literals.entry(name).or_default().pop();
+        }
+        is_satisfied
+    }
+
+    fn can_satisfy_choices(&mut self) -> bool {
+        let is_open = |choice: &Choice<'_>| {
+            let mut operands = choice.operands.iter();
+            !operands.any(|operand| self.holds_if_missing(operand, choice.result))
         };
-        self.step_count += 1;
-        if self.step_count > MAX_STEPS {
+        let Some(index) = self.choices.iter().rposition(is_open) else {
             return true;
-        }
-        let (mut result, remaining) = (goals.result, Goals { operands, ..goals });
-        while let Expression::Not(operand) = expression {
-            (expression, result) = (operand, !result);
-        }
-        let add_goals = |operands| Goals {
-            operands,
-            result,
-            next: Some(&remaining),
         };
+        let choice = self.choices.remove(index);
+        let mut operands = choice.operands.iter();
+        let is_satisfied = operands.any(|operand| self.can_satisfy(operand, choice.result));
+        self.choices.insert(index, choice);
+        is_satisfied
+    }
+
+    /// Adds the literals and choices that give `expression` its `result`, and appends the attribute
+    /// of each literal to `names`.
+    fn assume_result(
+        &mut self,
+        expression: &'a Expression,
+        result: bool,
+        names: &mut Vec<&'a str>,
+    ) {
+        self.steps.add_steps(2 * LOOKUP_STEPS);
         match (expression, result) {
+            (Expression::Not(operand), _) => self.assume_result(operand, !result, names),
             (Expression::And(operands), true) | (Expression::Or(operands), false) => {
-                self.can_satisfy(add_goals(operands))
+                for operand in operands {
+                    self.assume_result(operand, result, names);
+                }
             }
-            (Expression::And(operands), false) | (Expression::Or(operands), true) => operands
-                .chunks(1)
-                .any(|operand| self.can_satisfy(add_goals(operand))),
+            (Expression::And(operands), false) | (Expression::Or(operands), true) => {
+                self.choices.push(Choice { operands, result });
+            }
             (Expression::Attribute { name, condition }, _) => {
-                let literals = self.literals.entry(name).or_default();
-                literals.push((condition, result));
-                let is_satisfied =
-                    is_consistent(literals, &mut self.step_count) && self.can_satisfy(remaining);
-                self.literals.entry(name).or_default().pop();
-                is_satisfied
+                let is_value_required = !self.holds_if_missing(expression, result);
+                self.literals.entry(name).or_default().push(Literal {
+                    condition,
+                    result,
+                    is_value_required,
+                    key_index: Cell::new(0),
+                });
+                names.push(name);
             }
-            (Expression::Not(_), _) => unreachable!("the loop has removed the negations"),
+        }
+    }
+
+    /// Returns whether the attributes that can be missing suffice to give `expression` its `result`.
+    fn holds_if_missing(&self, expression: &Expression, result: bool) -> bool {
+        self.steps.add_steps(LOOKUP_STEPS);
+        let holds = |operand| self.holds_if_missing(operand, result);
+        match (expression, result) {
+            (Expression::Not(operand), _) => self.holds_if_missing(operand, !result),
+            (Expression::And(operands), true) | (Expression::Or(operands), false) => {
+                operands.iter().all(holds)
+            }
+            (Expression::And(operands), false) | (Expression::Or(operands), true) => {
+                operands.iter().any(holds)
+            }
+            (Expression::Attribute { name, condition }, _) => {
+                condition.matches_missing_attribute() == result
+                    && !(self.literals.get::<str>(name))
+                        .is_some_and(|literals| is_value_required(literals))
+            }
         }
     }
 }
 
-/// Returns false only if no attribute gives all `literals` their results.
-fn is_consistent(literals: &[Literal<'_>], step_count: &mut usize) -> bool {
-    let holds_if_missing =
-        |&(condition, result): &Literal| condition.matches_missing_attribute() == result;
-    if literals.iter().all(holds_if_missing) {
-        *step_count += literals.len() / 16;
+fn is_value_required(literals: &[Literal<'_>]) -> bool {
+    literals.last().is_some_and(|last| last.is_value_required)
+}
+
+/// Returns false only if no attribute gives all `literals` their results, or `steps` is exhausted.
+fn is_consistent(literals: &[Literal<'_>], steps: &StepCounter) -> bool {
+    if !is_value_required(literals) {
         return true;
     }
-    let iter_conditions = |expected| {
-        let literals = literals.iter().filter(move |literal| literal.1 == expected);
-        literals.map(|literal| literal.0)
-    };
-    *step_count += literals.len() * literals.len() / 16;
-    let failures = Vec::from_iter(iter_conditions(false).map(|failed| {
-        close_range(failed, |key| {
-            iter_conditions(false).any(|other| matches_key(other, key))
+    steps.add_steps(CHECK_STEPS + literals.len());
+    let (mut failures, mut ranges) = (Vec::new(), Vec::new());
+    for literal in literals.iter().filter(|literal| !literal.result) {
+        let failed = literal.condition;
+        if !matches!(failed, Condition::Compare(..)) {
+            failures.push(failed);
+            continue;
+        }
+        // Only the widest ranges matter, which are usually two for each type.
+        steps.add_steps(2 * ranges.len());
+        if !ranges.iter().any(|&range| is_implied(failed, range)) {
+            ranges.retain(|&range| !is_implied(range, failed));
+            ranges.push(failed);
+        }
+    }
+    let ranges = Vec::from_iter(ranges.iter().map(|range| {
+        close_range(range, |key| {
+            steps.add_steps(failures.len() + ranges.len());
+            let mut others = failures.iter().chain(&ranges);
+            others.any(|other| matches_key(other, key))
         })
     }));
-    let mut is_excluded = |implies: &dyn Fn(&Condition) -> bool| {
-        *step_count += literals.len();
-        *step_count <= MAX_STEPS && failures.iter().any(implies)
+    failures.extend(&ranges);
+    let is_excluded = |implies: &dyn Fn(&Condition) -> bool| {
+        steps.add_steps(1 + failures.len());
+        steps.is_exhausted() || failures.iter().any(|failed| implies(failed))
+    };
+    let is_impossible = |literal: &Literal<'_>| match literal.condition {
+        passed if is_empty_range(passed) => true,
+        passed if is_excluded(&|failed| is_implied(passed, failed)) => true,
+        Condition::In(keys) => {
+            let start = literal.key_index.get();
+            (start..keys.len()).chain(0..start).all(|index| {
+                literal.key_index.set(index);
+                is_excluded(&|failed| matches_key(failed, &keys[index]))
+            })
+        }
+        // Two failed ranges can together cover the type of `bound`.
+        Condition::Compare(_, bound) => ranges
+            .iter()
+            .filter_map(|failed| invert_range(failed, &bound.scalar))
+            .any(|range| is_excluded(&|failed| is_implied(&range, failed))),
+        _ => false,
     };
     // An array can have a separate element for each condition that must hold.
     !is_excluded(&|failed| *failed == Condition::Exists)
-        && !iter_conditions(true).any(|passed| match passed {
-            _ if is_empty_range(passed) => true,
-            _ if is_excluded(&|failed| is_implied(passed, failed)) => true,
-            Condition::In(keys) => keys
-                .iter()
-                .all(|key| is_excluded(&|failed| matches_key(failed, key))),
-            // Two failed ranges can together cover the type of `bound`.
-            Condition::Compare(_, bound) => failures
-                .iter()
-                .filter_map(|failed| invert_range(failed, &bound.scalar))
-                .any(|range| is_excluded(&|failed| is_implied(&range, failed))),
-            _ => false,
-        })
+        && !(literals.iter()).any(|literal| literal.result && is_impossible(literal))
 }
 
 /// Returns whether `condition` is a range beyond the least or the greatest value of a type.

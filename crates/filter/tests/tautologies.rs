@@ -25,7 +25,7 @@ fn empty_lists_are_folded() {
     ] {
         let parsed = parse_filter(&filter);
         assert_eq!(
-            [parsed.is_empty(), parsed.is_tautology()],
+            [parsed.is_empty(), parsed.is_tautology().unwrap()],
             [expected; 2],
             "{filter}"
         );
@@ -44,7 +44,11 @@ fn every_row_is_outside_a_range_without_values() {
         (json!({"$gt": false}), false),
     ] {
         let filter = json!({"a": {"$not": range}});
-        assert_eq!(parse_filter(&filter).is_tautology(), expected, "{filter}");
+        assert_eq!(
+            parse_filter(&filter).is_tautology().unwrap(),
+            expected,
+            "{filter}"
+        );
     }
 }
 
@@ -56,7 +60,11 @@ fn typed_bounds_imply_each_other_only_if_their_text_does_too() {
         ("2026-03-01T08:00:00-05:00", false),
     ] {
         let filter = json!({"$or": [{"a": {"$gt": earlier}}, {"a": {"$not": {"$gt": later}}}]});
-        assert_eq!(parse_filter(&filter).is_tautology(), expected, "{filter}");
+        assert_eq!(
+            parse_filter(&filter).is_tautology().unwrap(),
+            expected,
+            "{filter}"
+        );
     }
 }
 
@@ -65,7 +73,11 @@ fn a_match_implies_a_match_of_fewer_terms() {
     for (text, expected) in [("Refund", true), ("refund order", false)] {
         let filter =
             json!({"$or": [{"a": {"$match": text}}, {"a": {"$not": {"$match": "late refund"}}}]});
-        assert_eq!(parse_filter(&filter).is_tautology(), expected, "{filter}");
+        assert_eq!(
+            parse_filter(&filter).is_tautology().unwrap(),
+            expected,
+            "{filter}"
+        );
     }
 }
 
@@ -73,9 +85,17 @@ fn a_match_implies_a_match_of_fewer_terms() {
 fn the_largest_filters_are_decided_within_the_stack_and_the_step_limit() {
     let names = (1..2 * MAX_FILTER_CONDITIONS).map(|index| format!("a{index}"));
     let mut operands = Vec::from_iter(names.clone().map(|name| json!({name: [1]})));
-    assert!(!parse_filter(&json!({"$or": operands})).is_tautology());
+    assert!(
+        !parse_filter(&json!({"$or": operands}))
+            .is_tautology()
+            .unwrap()
+    );
     operands.push(json!({"a1": {"$ne": [1]}}));
-    assert!(parse_filter(&json!({"$or": operands})).is_tautology());
+    assert!(
+        parse_filter(&json!({"$or": operands}))
+            .is_tautology()
+            .unwrap()
+    );
 
     // The search would try 2^499 combinations before it revises its first choice.
     let mut operands = Vec::from_iter(
@@ -84,9 +104,116 @@ fn the_largest_filters_are_decided_within_the_stack_and_the_step_limit() {
             .map(|name| json!({name: {"$gt": 0, "$lt": 9}})),
     );
     operands.push(json!({"a1": {"$not": {"$gt": 0}}}));
-    assert!(!parse_filter(&json!({"$or": operands})).is_tautology());
+    assert!(
+        !parse_filter(&json!({"$or": operands}))
+            .is_tautology()
+            .unwrap()
+    );
     operands.push(json!({"b": {"$nin": []}}));
-    assert!(parse_filter(&json!({"$or": operands})).is_tautology());
+    assert!(
+        parse_filter(&json!({"$or": operands}))
+            .is_tautology()
+            .unwrap()
+    );
+}
+
+/// Returns `operands` with `extra` before them, and with `extra` after them.
+fn list_disjunctions(operands: &[Value], extra: &[Value]) -> [Filter; 2] {
+    [[extra, operands], [operands, extra]]
+        .map(|parts| parse_filter(&json!({"$or": parts.concat()})))
+}
+
+/// Returns three alternatives that together match every row.
+fn list_exhaustive_alternatives() -> [Value; 3] {
+    [
+        json!({"x": 1, "y": 1}),
+        json!({"x": {"$ne": 1}}),
+        json!({"y": {"$ne": 1}}),
+    ]
+}
+
+#[test]
+fn a_tautology_is_recognized_among_many_alternatives() {
+    for count in [18, 500] {
+        let create_pair = |index| json!({format!("a{index}"): 1, format!("b{index}"): 1});
+        let operands = Vec::from_iter((0..count).map(create_pair));
+        for filter in list_disjunctions(&operands, &list_exhaustive_alternatives()) {
+            assert!(filter.is_tautology().unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_filter_that_exhausts_the_step_limit_is_refused() {
+    // No missing attribute fails one of these pairs, so the search branches on each.
+    let create_pair =
+        |index| json!({format!("a{index}"): {"$ne": 1}, format!("b{index}"): {"$ne": 1}});
+    let mut operands = list_exhaustive_alternatives().to_vec();
+    operands.extend((0..500).map(create_pair));
+    let filter = parse_filter(&json!({"$or": operands}));
+    let error = filter.is_tautology().unwrap_err();
+    assert!(error.message.contains("too complex"), "{error}");
+}
+
+#[test]
+fn long_lists_of_ids_tenants_and_ranges_are_decided() {
+    let format_tenant = |index: usize| format!("tenant-{index:04}");
+    let format_time = |index: usize| format!("{}-01-01T00:00:00Z", 2000 + index);
+    let shapes: [(usize, &dyn Fn(usize) -> Value); 11] = [
+        (1, &|index| json!({"id": index})),
+        (1, &|index| json!({"id": {"$ne": index}})),
+        (1, &|index| json!({"id": {"$gt": index}})),
+        (1, &|index| json!({format!("a{index}"): {"$exists": false}})),
+        (
+            2,
+            &|index| json!({"tenant": format_tenant(index), "id": index}),
+        ),
+        (
+            2,
+            &|index| json!({"tenant": format_tenant(index), "id": {"$lt": index}}),
+        ),
+        (
+            2,
+            &|index| json!({"tenant": format_tenant(index), "id": {"$ne": index}}),
+        ),
+        (
+            2,
+            &|index| json!({"id": {"$gte": 10 * index, "$lt": 10 * index + 5}}),
+        ),
+        (2, &|index| json!({"id": {"$gte": index, "$lt": index + 1}})),
+        (
+            2,
+            &|index| json!({"time": {"$gte": format_time(2 * index), "$lt": format_time(2 * index + 1)}}),
+        ),
+        (
+            3,
+            &|index| json!({"tenant": format_tenant(index), "id": {"$gte": index, "$lt": index + 9}}),
+        ),
+    ];
+    let tenants = Vec::from_iter((0..MAX_FILTER_CONDITIONS / 2).map(format_tenant));
+    let extras = [
+        json!({"is_deleted": true}),
+        json!({"id": null}),
+        json!({"id": {"$exists": false}}),
+        json!({"id": {"$not": {"$gte": 0}}}),
+        json!({"time": {"$not": {"$gte": format_time(0)}}}),
+        json!({"tenant": {"$nin": tenants}}),
+    ];
+    for (condition_count, create_operand) in shapes {
+        let count = (MAX_FILTER_CONDITIONS - 1) / condition_count;
+        let mut operands = Vec::from_iter((0..count).map(create_operand));
+        for _ in 0..2 {
+            for extra in extras.chunks(1) {
+                for filter in list_disjunctions(&operands, extra) {
+                    let result = filter.is_tautology();
+                    assert_eq!(result, Ok(false), "{} or {}", operands[0], extra[0]);
+                }
+            }
+            operands.reverse();
+        }
+        let complement = parse_filter(&json!({"$not": {"$or": operands}}));
+        assert_eq!(complement.is_tautology(), Ok(false), "{}", operands[0]);
+    }
 }
 
 fn generate_filter() -> impl Strategy<Value = Value> {
@@ -101,7 +228,25 @@ fn generate_filter() -> impl Strategy<Value = Value> {
         true => json!({"a": {"$not": condition}}),
         false => json!({"a": condition}),
     });
-    leaf.prop_recursive(3, 12, 4, |filter| {
+    combine_leaves(leaf, 12)
+}
+
+fn generate_filter_of_three_attributes() -> impl Strategy<Value = Value> {
+    let condition = prop::sample::select(vec![
+        json!(1),
+        json!({"$ne": 1}),
+        json!({"$exists": true}),
+        json!({"$exists": false}),
+    ]);
+    let leaf = ("[abc]", condition).prop_map(|(name, condition)| json!({name: condition}));
+    combine_leaves(leaf, 24)
+}
+
+fn combine_leaves(
+    leaf: impl Strategy<Value = Value> + 'static,
+    leaf_count: u32,
+) -> impl Strategy<Value = Value> {
+    leaf.prop_recursive(3, leaf_count, 4, |filter| {
         prop_oneof![
             filter.clone().prop_map(|filter| json!({"$not": filter})),
             (r"\$(and|or|or)", prop::collection::vec(filter, 2..4))
@@ -129,6 +274,18 @@ proptest! {
         let parsed = parse_filter(&filter);
         let expected =
             parsed.matches("{}") && (0..1 << values.len()).all(|mask| parsed.matches(&format_row(mask)));
-        prop_assert_eq!(parsed.is_tautology(), expected, "{}", filter);
+        prop_assert_eq!(parsed.is_tautology().unwrap(), expected, "{}", filter);
+    }
+
+    /// In the rows, each attribute is missing, 1 or 2.
+    #[test]
+    fn the_search_is_exact_over_several_attributes(filter in generate_filter_of_three_attributes()) {
+        let format_row = |number: usize| {
+            let members = [("a", number % 3), ("b", number / 3 % 3), ("c", number / 9)];
+            Value::from_iter(members.into_iter().filter(|&(_, value)| value > 0)).to_string()
+        };
+        let parsed = parse_filter(&filter);
+        let expected = (0..27).all(|number| parsed.matches(&format_row(number)));
+        prop_assert_eq!(parsed.is_tautology().unwrap(), expected, "{}", filter);
     }
 }

@@ -91,7 +91,7 @@ Own fresh rows are in 50, lost tokens in 1 and 57, and the failure of a minority
 | 63 | Without a `request_id`, a delay in a proxy is unseen, and two undelayed copies both apply | B | The node gets the same bytes at the same times as for a new write. |
 | 64 | A write that a full `Multiplex` stream keeps in its sender undoes a later one | A | `fixed/sender_queue_restores_row.py`. For other calls, see 103 and 104. |
 | 65 | A delayed write without a `request_id` can be refused without a conflict | C | Keep the rows of costly writes too, and a longer history. The refusal is safe to retry. |
-| 66 | The guard of deletes overlooks a long filter that every row matches (*run*) | C | [Refuse at the step limit](../../bugs/long-tautology-deletes-all-rows.md). |
+| 66 | The guard of deletes overlooks a long filter that every row matches (*run*) | A | `a_tautology_is_recognized_among_many_alternatives`. At its step limit, the guard [now refuses the filter](../../bugs/long-tautology-deletes-all-rows.md). |
 | 67 | Tenants share ids, so a refusal reveals one | C | Make the scope part of a row's key. |
 | 68 | Tenants share CPU and memory | C | Queue and account by API key. |
 | 69 | A node without a quorum refuses created keys; a running request outlasts a revocation | B | A cut-off node cannot know of a revocation, and a response may already be in transit. A `Dump` checks its key for each message. |

@@ -216,7 +216,7 @@ fn validate_delete_filter<'a>(field: &str, json: &'a str) -> Result<&'a str> {
     let add_field = |error: Error| Error::invalid_argument(format!("{field}: {}", error.message));
     let _charge = FilterCharge::admit([json])?;
     let parse = || parse_charged_filter(json, ClusterVersion::CURRENT).map_err(add_field);
-    if json.is_empty() || parse()?.is_tautology() {
+    if json.is_empty() || parse()?.is_tautology().map_err(add_field)? {
         return Err(Error::invalid_argument(format!(
             "{field} must have a condition, got {}, which matches every row",
             quote(json)
