@@ -32,6 +32,15 @@ their change stream was encoded and sent on the bulk threads, behind the uploads
 **Why it is open.** With three nodes on two cores, beside the batches, 0, 0, 0.9% and 2.0% of the requests still failed in four runs; beside long rows, 0, 0.6%, 1.3% and 1.6%.
 Each node claims its minimum share of both cores, and a coordinator's decoding and merging are not paced.
 
+**A later analysis, without a fix.** A developer (a model) counted requests and each thread's CPU time on the release build of 07addaee, with the scripts' workloads.
+
+- The searches and writes alone take about 1.2 of the two cores. The batches raise that to between 1.5 and 1.85, and nearly all failures are `OVERLOADED` from a coordinator. Nothing hung.
+- A coordinator spends 0.10 to 0.15 cores, unpaced, on the batches, even when they complete only about 200 subqueries a second. By reading, the likely cause is that each of
+  up to 1,024 waiting subqueries checks its node every 18 ms. A longer interval for bulk subqueries is the next attempt. It was not built.
+- The scripts mix two routes. `is_settled` can precede the first ready index node in the status by over 0.1 s, and a Rust client that connects then sends its searches
+  to the log node for 5 s. In one traced run, all failures fell into that time. But a client that knew the index nodes also had failures, in three of six runs.
+- No change could be judged: other programs shared the cores, and one of two runs without costly requests failed 1.9%. With no idle time left on the cores, up to 40% failed.
+
 **Tests.** `small_k_batches_fail_sharded_searches.py` and `long_rows_fail_sharded_searches.py` in `tests/known_bugs/timing_dependent`, expected to fail.
 The partial fix has `all_bulk_batches_of_a_coordinator_share_one_limit`, `large_changes_and_monitoring_are_encoded_on_the_unpaced_pool`.
 `benchmarks/faults/isolation.py --shards 2` measures the latency.

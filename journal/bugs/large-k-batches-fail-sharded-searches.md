@@ -29,6 +29,9 @@ or `NOT_READY`. [Batches with a small `k`](costly-requests-fail-sharded-searches
 **Why it is open.** With three nodes on two cores, 0, 0, 0, 0.5% and 4.9% of the requests still failed in five runs.
 Each node claims its minimum share of both cores, and a coordinator's decoding and merging are not paced.
 
+**A later analysis, without a fix,** is in the [related entry](costly-requests-fail-sharded-searches.md). In 4 of 6 runs, 6 to 17 of the batches themselves got status 503.
+Its message was not recorded, and four further runs that would have recorded it had none.
+
 **Tests.** `large_k_batches_fail_sharded_searches.py` in `tests/known_bugs/timing_dependent`, expected to fail.
 The partial fix has `bulk_work_gives_way_to_another_node_on_the_same_cores`, `long_reads_and_short_batch_subqueries_are_charged_to_the_bulk_class`, `a_shard_runs_a_large_batch_on_its_bulk_workers`.
 `benchmarks/faults/isolation.py --shards 2` measures the latency.

@@ -22,6 +22,16 @@ A fix needs a share of the CPU for batches that single searches can preempt but 
 
 **Why it is open.** With 150,000 rows to rebuild, the first 2 of 32 batches still got `OVERLOADED` within their 500 ms. We infer that an eighth of a core is too little for 256 searches.
 
+**The rebuild is probably no longer the cause.** A developer (a model) timed the script's batches on the release build of 07addaee. Every second batch, including the first, had no `timeout_ms`. None failed.
+
+| Run | First batch | Second | Later ones |
+|---|---|---|---|
+| With the rebuild | 596 ms | 309 ms | 161 to 278 ms |
+| With the rebuild | 657 ms | 421 ms | 153 to 227 ms |
+| Without it | 514 ms | 309 ms | 141 to 195 ms |
+
+What remains is a missed latency target: the first batches on a collection take up to three or four times as long, for a reason that was not found, and a `timeout_ms` of 500 stops them.
+
 **Tests.** `tests/known_bugs/timing_dependent/large_batches_stall_during_rebuild.py`, expected to fail.
 The partial fix has `a_rebuild_with_many_threads_does_not_starve_bulk_requests`, `a_step_is_charged_for_the_threads_of_its_pool`.
 `benchmarks/faults/isolation.py --shards 2 --rebuild` measures the latency.
