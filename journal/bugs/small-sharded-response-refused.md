@@ -9,6 +9,6 @@ got `INVALID_ARGUMENT`. In a batch it always got `OVERLOADED`. Release 0.3.0 ans
 The rest are merged in the same order as before, so results do not change.
 
 **Cost.** Such a round ranks its remaining hits again at each arrival; the time was not measured. The remainder of each round stays charged until the search ends.
-A batch that exceeds the limit even with one search at a time still gets `OVERLOADED`, not a final error.
+A batch that exceeds the limit even with one search at a time got `OVERLOADED` until [a later fix](oversized-batch-is-overloaded-forever.md).
 
 **Checks.** `only_hits_that_can_be_among_the_best_stay_charged` passes, and fails with the pruning disabled. In one run of the tester's script on a debug build, all 6 requests succeeded, and the coordinator peaked at 316 MiB instead of over 520.

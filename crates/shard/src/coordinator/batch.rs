@@ -1,5 +1,6 @@
 //! Runs the searches of a batch a few at a time, all at the watermark of its attempt.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -87,6 +88,7 @@ impl Attempt<'_> {
         results: &mut Vec<ChargedHits<'a>>,
         concurrency: usize,
     ) -> Result<(), SearchError> {
+        self.is_concurrent.store(concurrency > 1, Ordering::Relaxed);
         let mut byte_count: usize = results.iter().map(|(hits, _)| measure_hits(hits)).sum();
         let indexes = results.len()..self.batch.searches.len();
         let mut pending = stream::iter(indexes.map(|index| self.run_admitted_search(index)))

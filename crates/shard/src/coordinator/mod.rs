@@ -138,7 +138,7 @@ pub struct SearchBatch<'a> {
     pub may_wait: bool,
     /// What this node knows about the rows of all shards.
     pub sketches: Option<&'a SketchTable>,
-    /// Counts the hits that subqueries have returned. A local round has none.
+    /// Counts the hits that subqueries have returned. The caller charges those of a [`LocalSearch`].
     pub memory: Option<&'a dyn HitMemory>,
     /// No wait lasts beyond this time. A copy that is executing the search may.
     pub deadline: Instant,
@@ -312,6 +312,7 @@ impl Coordinator {
                 is_repeated: attempt_count > 0,
                 is_single_round,
                 term: 0.into(),
+                is_concurrent: false.into(),
             };
             let error = match attempt.run(plan).await {
                 Err(failure) if failure.error.code.is_retryable() => failure.error,
