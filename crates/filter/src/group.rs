@@ -19,6 +19,13 @@ pub struct GroupValue {
     json: Box<str>,
 }
 
+impl GroupValue {
+    /// Returns an estimate of its memory. A string is held as `key` and as JSON text.
+    pub fn measure_bytes(&self) -> usize {
+        size_of::<Self>() + 2 * self.json.len()
+    }
+}
+
 /// The values of one row. Only an array or a nested path has several.
 pub type GroupValues = SmallVec<[GroupValue; 1]>;
 

@@ -13,7 +13,7 @@
 //! See `journal/decisions/indexes/grouping.md`.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 
 use tidegate_core::Result;
 use tidegate_core::limits::MAX_K;
@@ -95,12 +95,22 @@ enum Phase {
 struct Candidate<K, T> {
     hit: Ranked<K, T>,
     values: GroupValues,
-    is_selected: bool,
+    state: RowState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RowState {
+    Selected,
+    /// Its group has `group_size` better rows.
+    Surplus,
+    /// It belongs to none of the best groups.
+    Ungrouped,
 }
 
 struct Group {
     /// The index of its best row.
     row_index: usize,
+    /// Its selected rows.
     row_count: usize,
 }
 
@@ -108,8 +118,10 @@ struct Group {
 pub struct GroupedSearch<'a, K, T> {
     grouping: Grouping<'a>,
     group_count: usize,
-    /// The rows of all rounds, best first.
+    /// The rows of all rounds, best first, except the dropped ones.
     rows: Vec<Candidate<K, T>>,
+    /// The hashes of the keys of the dropped rows, which still count in the plan of a round.
+    dropped_hashes: HashSet<u64>,
     /// At most `group_count`, best first.
     groups: Vec<Group>,
     /// The groups of which no further row exists.
@@ -127,6 +139,7 @@ impl<'a, K: Clone + Eq + Hash, T> GroupedSearch<'a, K, T> {
             grouping,
             group_count: query.k,
             rows: Vec::new(),
+            dropped_hashes: HashSet::default(),
             groups: Vec::new(),
             exhausted_keys: HashSet::default(),
             phase: Phase::Discovery,
@@ -151,8 +164,27 @@ impl<'a, K: Clone + Eq + Hash, T> GroupedSearch<'a, K, T> {
 
     /// Takes the `hits` of the pending round, best first, with their values. Returns the next round.
     pub fn finish_round(&mut self, hits: Vec<(Ranked<K, T>, GroupValues)>) -> Option<Round> {
+        let round = self.plan_next_round(hits)?;
+        if !self.grouping.is_fused {
+            self.drop_surplus_rows();
+        }
+        Some(round)
+    }
+
+    /// Returns the memory of the rows that are kept for the next round. `measure_hit` returns the heap
+    /// bytes of one hit.
+    pub fn measure_bytes(&self, measure_hit: impl Fn(&Ranked<K, T>) -> usize) -> usize {
+        let measure_row = |row: &Candidate<K, T>| {
+            let value_bytes: usize = row.values.iter().map(GroupValue::measure_bytes).sum();
+            size_of_val(row) + measure_hit(&row.hit) + value_bytes
+        };
+        let row_bytes: usize = self.rows.iter().map(measure_row).sum();
+        row_bytes + size_of::<u64>() * self.dropped_hashes.len()
+    }
+
+    fn plan_next_round(&mut self, hits: Vec<(Ranked<K, T>, GroupValues)>) -> Option<Round> {
         let is_exhausted = hits.len() < self.round_k;
-        let (row_count, group_count) = (self.rows.len(), self.groups.len());
+        let (row_count, group_count) = (self.count_rows(), self.groups.len());
         let mut is_stalled = false;
         let earlier_keys: HashSet<_> = self.iter_values().map(|value| value.key.clone()).collect();
         self.add_rows(hits);
@@ -164,11 +196,11 @@ impl<'a, K: Clone + Eq + Hash, T> GroupedSearch<'a, K, T> {
                 self.exhausted_keys = keys.map(|value| value.key.clone()).collect();
             }
             Phase::Discovery
-                if self.groups.len() < self.group_count && self.rows.len() > row_count =>
+                if self.groups.len() < self.group_count && self.count_rows() > row_count =>
             {
                 let new_group_count = self.groups.len().saturating_sub(group_count).max(1);
                 return Some(
-                    self.plan_discovery((self.rows.len() - row_count).div_ceil(new_group_count)),
+                    self.plan_discovery((self.count_rows() - row_count).div_ceil(new_group_count)),
                 );
             }
             Phase::Discovery => {}
@@ -189,33 +221,49 @@ impl<'a, K: Clone + Eq + Hash, T> GroupedSearch<'a, K, T> {
     pub fn into_hits(self) -> impl Iterator<Item = Ranked<K, T>> + use<K, T> {
         let is_fused = self.grouping.is_fused;
         let rows = self.rows.into_iter();
-        rows.filter(move |row| row.is_selected || is_fused)
+        rows.filter(move |row| row.state == RowState::Selected || is_fused)
             .map(|row| row.hit)
+    }
+
+    /// Returns the number of distinct rows in all rounds.
+    fn count_rows(&self) -> usize {
+        self.rows.len() + self.dropped_hashes.len()
+    }
+
+    /// Such a row can become a hit only if it or a better row has several values, and an earlier round
+    /// has missed the best row of a group. It then counts as missed too, until a round returns it again.
+    fn drop_surplus_rows(&mut self) {
+        for row in (self.rows).extract_if(.., |row| row.state == RowState::Surplus) {
+            let hash = self.dropped_hashes.hasher().hash_one(&row.hit.key);
+            self.dropped_hashes.insert(hash);
+        }
+        self.assign_rows();
     }
 
     /// Merges `hits` into the rows, and assigns all rows to groups.
     fn add_rows(&mut self, mut hits: Vec<(Ranked<K, T>, GroupValues)>) {
         let known_rows: HashSet<_> = self.rows.iter().map(|row| &row.hit.key).collect();
         hits.retain(|(hit, _)| !known_rows.contains(&hit.key));
+        if !self.dropped_hashes.is_empty() {
+            for (hit, _) in &hits {
+                let hash = self.dropped_hashes.hasher().hash_one(&hit.key);
+                self.dropped_hashes.remove(&hash);
+            }
+        }
         self.rows
             .extend(hits.into_iter().map(|(hit, values)| Candidate {
                 hit,
                 values,
-                is_selected: false,
+                state: RowState::Ungrouped,
             }));
         self.rows.sort_by_key(|row| row.hit.rank);
+        self.assign_rows();
+    }
 
+    fn assign_rows(&mut self) {
         self.groups.clear();
         let mut group_indexes = HashMap::with_capacity(self.group_count);
-        for (
-            row_index,
-            Candidate {
-                values,
-                is_selected,
-                ..
-            },
-        ) in self.rows.iter_mut().enumerate()
-        {
+        for (row_index, Candidate { values, state, .. }) in self.rows.iter_mut().enumerate() {
             let values = &*values;
             let known_index = values
                 .iter()
@@ -229,10 +277,14 @@ impl<'a, K: Clone + Eq + Hash, T> GroupedSearch<'a, K, T> {
                     row_count: 0,
                 });
             }
-            *is_selected = self.groups.get_mut(index).is_some_and(|group| {
-                group.row_count += 1;
-                group.row_count <= self.grouping.size
-            });
+            *state = match self.groups.get_mut(index) {
+                None => RowState::Ungrouped,
+                Some(group) if group.row_count == self.grouping.size => RowState::Surplus,
+                Some(group) => {
+                    group.row_count += 1;
+                    RowState::Selected
+                }
+            };
         }
     }
 
@@ -254,7 +306,7 @@ impl<'a, K: Clone + Eq + Hash, T> GroupedSearch<'a, K, T> {
     }
 
     fn plan_discovery(&mut self, rows_per_group: usize) -> Round {
-        let mean_row_count = self.rows.len().div_ceil(self.groups.len());
+        let mean_row_count = self.count_rows().div_ceil(self.groups.len());
         let k = DISCOVERY_MARGIN * mean_row_count * self.group_count;
         if k <= MAX_K.min(MAX_UNFILTERED_ROWS_PER_GROUP * self.group_count) {
             self.round_k = k;
@@ -388,6 +440,34 @@ mod tests {
                 select_rows(&rows, k, size),
                 "{k} {size} {rows:?}"
             );
+        }
+    }
+
+    #[test]
+    fn only_the_selected_rows_are_kept_between_rounds() {
+        let attribute = &GroupAttribute::parse("g").unwrap();
+        let grouping = Grouping {
+            attribute,
+            size: 2,
+            is_fused: false,
+        };
+        let query = SearchQuery {
+            k: 100,
+            grouping: Some(grouping),
+            ..SearchQuery::default()
+        };
+        let (mut search, mut round) = GroupedSearch::start(&query, grouping);
+        // Each round finds one more group, and each hit holds a reference to `payload`.
+        let payload = std::rc::Rc::new(());
+        for group_count in 1..10 {
+            let values = attribute.list_values(&json!({"g": group_count}).to_string());
+            let hits = (0..round.k).map(|index| {
+                let key = group_count * MAX_K + index;
+                let (rank, item) = (Rank::new(key as f64), payload.clone());
+                (Ranked { rank, key, item }, values.clone().unwrap())
+            });
+            round = search.finish_round(hits.collect()).unwrap();
+            assert_eq!(std::rc::Rc::strong_count(&payload) - 1, 2 * group_count);
         }
     }
 

@@ -7,6 +7,7 @@ use tidegate_proto::Hit;
 
 use super::Search;
 use super::attempt::Attempt;
+use super::memory::HitCharge;
 use super::merge::rank_hit;
 use super::plan::SearchPlan;
 
@@ -20,6 +21,8 @@ impl Attempt<'_> {
     ) -> Result<Vec<Hit>> {
         let (mut groups, mut round) = GroupedSearch::start(&search.query, grouping);
         loop {
+            let measure_hit = |hit: &Ranked<String, Hit>| hit.key.len() + hit.item.attributes.len();
+            let _charge = HitCharge::record(self.batch.memory, groups.measure_bytes(measure_hit));
             let filter = add_group_filter(search.query.filter, &round.group_filter)?;
             let mut part = search.get_first_round();
             (part.query.k, part.query.filter) = (round.k, filter.as_ref());
@@ -29,6 +32,9 @@ impl Attempt<'_> {
             let hits = merged.into_hits().into_iter().map(|mut hit| {
                 let values = grouping.attribute.list_values(&hit.attributes);
                 let rank = rank_hit(scale, &hit, self.batch.own_rows);
+                if !search.include_attributes {
+                    hit.attributes = String::new();
+                }
                 let key = std::mem::take(&mut hit.id);
                 (
                     Ranked {
@@ -50,9 +56,8 @@ impl Attempt<'_> {
         let create_hit = |Ranked { key, item, .. }: Ranked<String, Hit>| Hit {
             id: key,
             attributes: match search.projection {
-                _ if !search.include_attributes => String::new(),
-                Some(projection) => projection.apply(&item.attributes),
-                None => item.attributes,
+                Some(projection) if search.include_attributes => projection.apply(&item.attributes),
+                _ => item.attributes,
             },
             ..item
         };

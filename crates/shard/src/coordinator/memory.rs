@@ -41,6 +41,16 @@ impl<'a> HitCharge<'a> {
         Self { memory, byte_count }
     }
 
+    /// Counts `byte_count` bytes of hits whose earlier charge has just ended. The request's next
+    /// [`add_hits`](Self::add_hits) enforces the limit.
+    pub fn record(memory: Option<&'a dyn HitMemory>, byte_count: usize) -> Self {
+        if let Some(memory) = memory {
+            let _ = memory.add_bytes(byte_count);
+        }
+        let byte_count = AtomicUsize::new(byte_count);
+        Self { memory, byte_count }
+    }
+
     /// Fails like [`HitMemory::add_bytes`].
     pub fn add_hits(&self, hits: &[Hit]) -> Result<()> {
         let byte_count = measure_charged_bytes(hits);

@@ -26,7 +26,7 @@ use tidegate_index::ReadView;
 use tidegate_proto::wire::ResponseWriter;
 use tidegate_proto::{SearchRequest, response};
 use tidegate_shard::coordinator::{
-    Answer, LocalSearch, Search, SearchBatch, is_single_unfiltered_search,
+    Answer, HitMemory, LocalSearch, Search, SearchBatch, is_single_unfiltered_search,
 };
 
 use self::admission::Admission;
@@ -59,6 +59,8 @@ pub(crate) struct ClientSearch<R> {
     admission: Option<Admission>,
     /// Present if the first round of a sharded search runs, or has run, on this node's copy.
     local: Option<LocalSearch>,
+    /// Counts the shards' hits of a hybrid search, which `request` holds until the text round ends.
+    vector_hit_charge: Option<Box<CoordinatorCharge>>,
 }
 
 /// Returns the future response to a `request` that arrived alone.
@@ -101,6 +103,7 @@ impl<R: SearchOperation> ClientSearch<R> {
             node: node.clone(),
             admission: None,
             local: None,
+            vector_hit_charge: None,
         })
     }
 
@@ -256,6 +259,10 @@ impl<R: SearchOperation> ClientSearch<R> {
         });
         let shed_search = || node.get_executor().shed_read();
         let _permit = limiter.try_acquire().ok_or_else(shed_search)?;
+        let charge = CoordinatorCharge::default();
+        if let Some(local) = &local {
+            charge.add_bytes(local.hit_bytes)?;
+        }
 
         let throttle_permit = if is_single_unfiltered_search(searches) {
             let acquired = throttle.acquire(requirements.get_deadline()).await;
@@ -275,7 +282,6 @@ impl<R: SearchOperation> ClientSearch<R> {
             &own_rows,
             sketches.as_deref(),
         );
-        let charge = CoordinatorCharge::default();
         let batch = SearchBatch {
             memory: Some(&charge),
             ..batch

@@ -7,12 +7,14 @@
 use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_index::{ReadView, ViewRefusal};
 use tidegate_proto::OnLag;
+use tidegate_shard::coordinator::HitMemory;
 use tokio::time::{Instant, timeout_at};
 
 use super::admission::Admission;
 use super::request::SearchOperation;
 use super::{ClientSearch, RETRY_AFTER_MS};
 use crate::gate::GateOutcome;
+use crate::response_memory::CoordinatorCharge;
 use crate::{LogNode, Node};
 
 /// Refuses `text` while the request could be forwarded to a node that would ignore it. A lower
@@ -82,6 +84,12 @@ impl<R: SearchOperation> ClientSearch<R> {
                     .map(|response| Some(GateOutcome::Forwarded(response)));
             }
         };
+        let hit_sizes =
+            (results.iter().flatten()).map(|hit| size_of::<(String, f32)>() + hit.id.len());
+        let charge = self
+            .vector_hit_charge
+            .insert(Box::<CoordinatorCharge>::default());
+        charge.add_bytes(hit_sizes.sum())?;
         for (index, hits) in indexes.into_iter().zip(results) {
             self.request.set_vector_hits(index, hits);
         }

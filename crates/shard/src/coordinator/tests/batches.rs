@@ -133,6 +133,8 @@ async fn hits_are_charged_while_other_shards_and_searches_are_pending() {
         (1, 1000, 985, Some(ErrorCode::Overloaded)),
         // The results of the finished searches do not fit.
         (64, 10_000, 9_700, Some(ErrorCode::Overloaded)),
+        // The hits of the shards do not fit even with one search at a time.
+        (4, 15, 0, Some(ErrorCode::InvalidArgument)),
         // The results fit, and the hits of the shards do once the concurrency is lower.
         (64, 1_000, 0, None),
     ] {
@@ -197,4 +199,31 @@ async fn only_hits_that_can_be_among_the_best_stay_charged() {
         assert!(answer.result.unwrap() == vec![expected; search_count]);
         assert_eq!(*memory.used_bytes.lock(), 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grouped_search_is_charged_for_its_selected_hits_between_rounds() {
+    let (cluster, delay) = (Cluster::start_hashed(1), Duration::from_millis(100));
+    cluster.set_shard_behavior(0, Behavior::Slow(delay));
+    let memory = std::sync::Arc::new(FakeMemory {
+        max_bytes: usize::MAX,
+        other_bytes: 0,
+        used_bytes: 0.into(),
+    });
+    let request = Request {
+        k: 40,
+        is_grouped: true,
+        memory: Some(memory.clone()),
+        ..Request::default()
+    };
+    // The first round has 80 rows of 4 groups, and the second is pending.
+    let count_charged_hits = async {
+        sleep(3 * delay / 2).await;
+        *memory.used_bytes.lock() / fake::TEXT_BYTES
+    };
+    let (answer, charged_count) = join(cluster.search(&request), count_charged_hits).await;
+    assert_eq!(charged_count, 4);
+    let expected = Vec::from_iter((0..10).map(|group| format!("row-{}", 20 * group)));
+    assert_eq!(list_ids(&answer.unwrap()), expected);
+    assert_eq!(*memory.used_bytes.lock(), 0);
 }

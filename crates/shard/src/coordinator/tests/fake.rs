@@ -10,7 +10,9 @@ use tidegate_core::{
     ClusterIdentity, CollectionId, Error, ErrorCode, Metric, Result, RowKey, Timestamp, Watermark,
 };
 use tidegate_dataset::Matrix;
+use tidegate_filter::GroupAttribute;
 use tidegate_index::SearchQuery;
+use tidegate_index::grouping::{Grouping, add_group_filter};
 use tidegate_proto::{Hit, LogNode, PartialQuery, PartialResult};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +28,8 @@ use crate::{
 
 /// The watermark of a healthy node.
 pub const NEWEST_MS: u64 = 100_000;
+/// The size of a row's attribute `text`.
+pub const TEXT_BYTES: usize = 10_000;
 const ROW_COUNT: usize = 200;
 const HISTORY_MS: u64 = 2000;
 const REPLICA_COUNT: u32 = 3;
@@ -55,6 +59,8 @@ pub struct Request {
     /// The batch repeats the search this many times.
     pub search_count: usize,
     pub is_exact: bool,
+    /// Whether the hits are grouped by the attribute `group`, and have attributes.
+    pub is_grouped: bool,
     pub score_threshold: Option<f32>,
     pub own_rows: Vec<RowKey>,
     pub minimum: Timestamp,
@@ -73,6 +79,7 @@ impl Default for Request {
             k: 10,
             search_count: 1,
             is_exact: false,
+            is_grouped: false,
             score_threshold: None,
             own_rows: Vec::new(),
             minimum: Timestamp::ZERO,
@@ -164,6 +171,7 @@ impl State {
         if matches!(target, SubqueryTarget::Shard(key) if key.layout != self.layout.get_id()) {
             return Err(build_refusal(Timestamp::ZERO));
         }
+        let group_filter = add_group_filter(None, &query.group_filter)?;
         let is_candidate = |id: &str, position: f32, score: f32| {
             let is_own = query.own_rows.contains(&RowKey::from_id(id).0);
             let vector = [*self.placed_positions.get(id).unwrap_or(&position)];
@@ -176,16 +184,33 @@ impl State {
                         && (is_own || query.exact || !self.hidden_ids.contains(id))
                 }
             };
-            is_in_part && id != query.id && query.score_threshold.is_none_or(|max| score <= max)
+            is_in_part
+                && id != query.id
+                && (group_filter.as_ref())
+                    .is_none_or(|filter| filter.matches(&format_attributes(position)))
+                && query.score_threshold.is_none_or(|max| score <= max)
         };
+        let mut hits = self.find_hits(watermark, (center, query.k as usize), is_candidate);
+        if query.include_attributes {
+            let rows = self.list_rows(watermark);
+            for hit in &mut hits {
+                hit.attributes = format_attributes(rows[hit.id.as_str()].0);
+            }
+        }
         Ok(PartialResult {
-            hits: self.find_hits(watermark, (center, query.k as usize), is_candidate),
+            hits,
             collection_id: self.collection.0.0,
             metric: "l2".to_owned(),
             vector: vec![center],
             term: 0,
         })
     }
+}
+
+/// The rows at 20 consecutive positions form a group.
+fn format_attributes(position: f32) -> String {
+    let (group, text) = (position as u32 / 20, "x".repeat(TEXT_BYTES));
+    format!(r#"{{"group":{group},"text":"{text}"}}"#)
 }
 
 fn build_refusal(watermark: Timestamp) -> Error {
@@ -466,6 +491,7 @@ impl Cluster {
 
     pub async fn search(&self, request: &Request) -> Result<Answer> {
         let vector = [request.position];
+        let attribute = &GroupAttribute::parse("group")?;
         let search = Search {
             query: SearchQuery {
                 vector: if request.id.is_some() { &[] } else { &vector },
@@ -473,8 +499,14 @@ impl Cluster {
                 k: request.k,
                 is_exact: request.is_exact,
                 score_threshold: request.score_threshold,
+                grouping: request.is_grouped.then_some(Grouping {
+                    attribute,
+                    size: 1,
+                    is_fused: false,
+                }),
                 ..SearchQuery::default()
             },
+            include_attributes: request.is_grouped,
             filter: "",
             ..Search::default()
         };
