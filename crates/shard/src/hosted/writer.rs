@@ -60,7 +60,12 @@ pub(super) struct ShardWriter {
 impl ShardWriter {
     /// Loads the copy's files, which blocks. An error means that they should be removed.
     pub fn open(config: &HostedShardConfig) -> io::Result<Self> {
-        let opened = Store::open(&config.directory.join("rows"), StoreOptions::default());
+        let row_directory = config.directory.join("rows");
+        let opened = Store::open(&row_directory, StoreOptions::default()).and_then(|opened| {
+            // That release must discard the copy, because it would never purge the files of this one.
+            Store::exclude_legacy_release(&row_directory)?;
+            Ok(opened)
+        });
         let (store, writer) = match opened {
             Err(StoreError::Io(error)) if tidegate_store::file::is_out_of_space(&error) => {
                 tracing::warn!(%error, "keeping a copy of a shard only in memory");
@@ -402,5 +407,40 @@ pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
     match fs::remove_dir_all(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_store::file::{FileFormat, read_file};
+
+    use super::*;
+
+    #[test]
+    fn release_0_3_cannot_open_a_copy_before_its_first_checkpoint() {
+        const RELEASE_0_3_FORMAT: FileFormat = FileFormat {
+            magic: *b"TGCURRNT",
+            version: 1,
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let config = HostedShardConfig {
+            key: crate::ShardKey {
+                layout: 1,
+                shard: 0,
+            },
+            shard_count: 1,
+            directory: directory.path().to_owned(),
+            quarantine_directory: directory.path().join("diverged"),
+            engine_options: Default::default(),
+            sketch_bytes: 0,
+        };
+        let row_directory = directory.path().join("rows");
+        let is_readable = || read_file(&row_directory.join("current"), RELEASE_0_3_FORMAT).is_ok();
+        drop(Store::open(&row_directory, StoreOptions::default()).unwrap());
+        assert!(is_readable());
+        for _ in 0..2 {
+            drop(ShardWriter::open(&config).unwrap());
+            assert!(!is_readable());
+        }
     }
 }
