@@ -7,6 +7,7 @@
 //! | `NOT_READY` | Another node | | Yes |
 //! | `OVERLOADED` | Another node, then after the hint | Retry after the hint | Yes |
 //! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
+//! | A proxied write [was overtaken](Error::is_overtaken_write) | | No retry | |
 //!
 //! All copies of a write that may apply carry one `request_id`, so at most one does. Once a copy may have
 //! applied, no error that implies "not applied" is returned.
@@ -500,6 +501,7 @@ impl<'a, O: Operation> Call<'a, O> {
     /// Returns the time of the next attempt or check, or `None` if the call has failed.
     fn handle_failure(&mut self, node: &Node, error: Error, now: Instant) -> Option<Instant> {
         let (code, retry_after_ms) = (error.code, error.retry_after_ms);
+        let is_overtaken = error.is_overtaken_write();
         let is_disconnected = node.connection.get_health().report.is_none();
         self.has_uncertain_attempt |= code == ErrorCode::OutcomeUnknown;
         // A node's answer explains more than a later connection failure.
@@ -526,6 +528,9 @@ impl<'a, O: Operation> Call<'a, O> {
             return Some(now + self.get_check_delay(&cluster));
         }
 
+        if is_overtaken {
+            return None;
+        }
         let is_first_failure = self.backoff == INITIAL_BACKOFF;
         let can_switch_node = !matches!(self.settings.route, Route::Only(_))
             && (self.is_read() || is_disconnected)

@@ -53,10 +53,7 @@ impl Refusals {
         if self.0.is_empty() {
             return results;
         }
-        let error = Error::unavailable(
-            "the write has no request_id and was delayed while a later write changed its rows or its \
-             collection, so it was not applied; set request_id on writes that may be retried",
-        );
+        let error = Error::overtaken_write();
         let (mut merged, mut results) = (Vec::new(), results.into_iter());
         for index in self.0 {
             merged.extend(results.by_ref().take(index - merged.len()));
