@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use reqwest::Method;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Map, Value, json};
 use tidegate_client::CredentialArgs;
 use tokio::time::{Instant, timeout};
@@ -75,6 +76,9 @@ pub struct ChangeArgs {
 #[derive(Deserialize)]
 struct ShardsStatus {
     is_settled: bool,
+    /// Release 0.3 lacks it.
+    #[serde(default)]
+    is_change_complete: bool,
     activity: Option<String>,
     active: Option<LayoutStatus>,
     next: Option<LayoutStatus>,
@@ -101,6 +105,40 @@ struct ShardStatus {
 struct IndexNodeStatus {
     node_id: String,
     is_ready: bool,
+    is_leaving: bool,
+    copies: Vec<IgnoredAny>,
+}
+
+/// What a wait ends with.
+#[derive(Clone, Copy)]
+enum WaitCondition<'a> {
+    /// No change is in progress, and `node_count` index nodes are ready.
+    Settled { node_count: usize },
+    /// The settings and rebalances are in effect.
+    ChangeComplete,
+    /// Other nodes serve the copies of the index node `node_id`.
+    NodeRemoved { node_id: &'a str },
+}
+
+impl ShardsStatus {
+    fn find_node(&self, node_id: &str) -> Option<&IndexNodeStatus> {
+        self.nodes.iter().find(|node| node.node_id == node_id)
+    }
+
+    fn meets_condition(&self, condition: WaitCondition<'_>) -> bool {
+        match condition {
+            WaitCondition::Settled { node_count } => {
+                let ready_count = self.nodes.iter().filter(|node| node.is_ready).count();
+                self.is_settled && ready_count >= node_count
+            }
+            WaitCondition::ChangeComplete => self.is_change_complete || self.is_settled,
+            WaitCondition::NodeRemoved { node_id } => match self.find_node(node_id) {
+                Some(node) => node.is_leaving && node.copies.is_empty(),
+                // The map forgets a leaving node that is down, even before its copies are replaced.
+                None => self.meets_condition(WaitCondition::ChangeComplete),
+            },
+        }
+    }
 }
 
 fn parse_count(text: &str) -> Result<Value, String> {
@@ -119,7 +157,12 @@ fn parse_path_segment(text: &str) -> Result<String, &'static str> {
         .ok_or("expected a node id such as i4")
 }
 
+fn format_node_path(node_id: &str) -> String {
+    format!("/v1/cluster/index-nodes/{node_id}")
+}
+
 pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {
+    let mut removed_node_id = None;
     let (change, method, path, body) = match command {
         ShardsCommand::Status { json, node } => {
             return print_status(&node.select_node().await?, json).await;
@@ -139,14 +182,18 @@ pub async fn run(command: ShardsCommand) -> anyhow::Result<()> {
             (change, Method::POST, path, json!({}))
         }
         ShardsCommand::RemoveNode { node_id, change } => {
-            let path = format!("/v1/cluster/index-nodes/{node_id}");
+            let path = format_node_path(removed_node_id.insert(node_id));
             (change, Method::DELETE, path, json!({}))
         }
     };
     let client = change.node.select_node().await?;
     client.call(method, &path, body).await?;
     if change.wait {
-        wait_until_settled(&change.node.url, &change.node.credentials, 0).await?;
+        let condition = match &removed_node_id {
+            Some(node_id) => WaitCondition::NodeRemoved { node_id },
+            None => WaitCondition::ChangeComplete,
+        };
+        wait_for_condition(&change.node.url, &change.node.credentials, condition).await?;
         println!("the change is complete");
     } else {
         println!("the change has started; `tidegate shards status` shows the progress");
@@ -160,16 +207,24 @@ pub async fn set_shard_count(client: &AdminClient, shard_count: u16) -> anyhow::
 }
 
 /// Waits until no change of the shard map is in progress and `node_count` index nodes are ready.
-/// It polls one of `urls`, and continues with the next if that fails or has no leader.
 pub async fn wait_until_settled(
     urls: &[String],
     credentials: &CredentialArgs,
     node_count: usize,
 ) -> anyhow::Result<()> {
+    wait_for_condition(urls, credentials, WaitCondition::Settled { node_count }).await
+}
+
+/// Polls one of `urls`, and continues with the next if that fails or has no leader.
+async fn wait_for_condition(
+    urls: &[String],
+    credentials: &CredentialArgs,
+    condition: WaitCondition<'_>,
+) -> anyhow::Result<()> {
     let mut answered_at = Instant::now();
     for url in urls.iter().cycle() {
         let client = AdminClient::new(url, credentials)?;
-        match poll_until_settled(&client, node_count, &mut answered_at).await {
+        match poll_condition(&client, condition, &mut answered_at).await {
             Ok(()) => break,
             Err(error) if answered_at.elapsed() >= OUTAGE_TIMEOUT => {
                 return Err(error.context(format!("the change was accepted, but its progress has been unknown for {OUTAGE_TIMEOUT:?}")));
@@ -180,9 +235,9 @@ pub async fn wait_until_settled(
     Ok(())
 }
 
-async fn poll_until_settled(
+async fn poll_condition(
     client: &AdminClient,
-    node_count: usize,
+    condition: WaitCondition<'_>,
     answered_at: &mut Instant,
 ) -> anyhow::Result<()> {
     // A lagging node would report an earlier map as settled. An empty change succeeds only on a
@@ -195,9 +250,19 @@ async fn poll_until_settled(
         .context("the node did not confirm its shard map")??;
     loop {
         let status: ShardsStatus = client.get(SHARDS_PATH).await?;
-        let ready_count = status.nodes.iter().filter(|node| node.is_ready).count();
-        if status.is_settled && ready_count >= node_count {
+        if status.meets_condition(condition) {
             return Ok(());
+        }
+        if let WaitCondition::NodeRemoved { node_id } = condition
+            && status
+                .find_node(node_id)
+                .is_some_and(|node| !node.is_leaving)
+        {
+            eprintln!("{node_id} has restarted and joined as a new node; removing it again");
+            let path = format_node_path(node_id);
+            timeout(SYNC_TIMEOUT, client.call(Method::DELETE, &path, json!({})))
+                .await
+                .context("the node did not confirm the removal")??;
         }
         let node = client.get_status().await?;
         ensure!(node.leader_id.is_some(), "{} has no leader", node.node_id);

@@ -7,6 +7,7 @@ mod harness;
 mod logging;
 mod seeds;
 mod serve;
+mod shard_waits;
 mod shards;
 mod single_node;
 mod size;

@@ -49,6 +49,9 @@ struct IndexNodePath {
 struct ShardsStatus {
     /// Whether no change is in progress or due.
     is_settled: bool,
+    /// Whether the settings, rebalances and removals so far have been carried out. The cluster may
+    /// have begun further changes by itself.
+    is_change_complete: bool,
     /// What the cluster is doing or waiting for.
     activity: Option<String>,
     settings: ShardSettings,
@@ -186,6 +189,7 @@ async fn get_shards(call: Call) -> HttpResult<Json<ShardsStatus>> {
     let describe = |layout| describe_layout(topology, &overview, layout);
     Ok(Json(ShardsStatus {
         is_settled: overview.activity.is_none(),
+        is_change_complete: overview.is_change_complete,
         activity: overview.activity.clone(),
         settings: ShardSettings {
             shards: map.settings.shard_count,

@@ -205,6 +205,7 @@ impl Round<'_> {
             let ratio = f64::from(count.max(shard_count)) / f64::from(count.min(shard_count));
             count == shard_count || ratio < RESIZE_RATIO && count <= node_count
         };
+        let mut is_retraining = false;
         let (reason, is_due) = match (self.map.active.clone(), &self.map.next) {
             (_, Some(_)) => return None,
             (None, _) => ("the first index nodes joined", constant_time >= JOIN_DELAY),
@@ -212,9 +213,13 @@ impl Round<'_> {
             (Some(active), _) if !is_adequate(active.shard_count) => {
                 ("the cluster changed size", constant_time >= RESIZE_DELAY)
             }
-            (Some(active), _) => self.find_training_reason(&active, shard_count)?,
+            (Some(active), _) => {
+                is_retraining = true;
+                self.find_training_reason(&active, shard_count)?
+            }
         };
-        self.set_activity(|| {
+        self.has_pending_work |= !is_retraining;
+        self.activity.get_or_insert_with(|| {
             format!("planning a layout of {shard_count} shards, because {reason}")
         });
         (is_due && self.map.retired.is_none()).then_some(LayoutRequest {

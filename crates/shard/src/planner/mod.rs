@@ -24,7 +24,7 @@ pub use observation::{MEMORY_ALARM_RATIO, NodeObservation, ShardUsage, has_memor
 
 use self::load::LoadMeter;
 use self::timers::Timers;
-use crate::{CopyState, ShardMap};
+use crate::{CopyState, ShardMap, ShardSettings};
 
 /// A node whose newest report is older counts as down. It exceeds the time that an index node
 /// needs to switch to another log node.
@@ -39,6 +39,29 @@ pub(crate) struct Decision {
     pub layout_request: Option<LayoutRequest>,
     /// What the cluster is doing or waiting for. `None` means that it has settled.
     pub activity: Option<String>,
+    /// Whether the settings, rebalances and removals in the map have been carried out. Unlike the
+    /// absence of `activity`, this stays true while a layout is trained again for the rows' sake.
+    pub is_change_complete: bool,
+}
+
+/// The part of a map that operators change.
+#[derive(PartialEq)]
+struct RequestedState {
+    settings: ShardSettings,
+    rebalance_count: u32,
+    /// The nodes that are not leaving.
+    node_ids: Vec<String>,
+}
+
+impl RequestedState {
+    fn from_map(map: &ShardMap) -> Self {
+        let nodes = map.nodes.iter().filter(|node| !node.is_leaving);
+        Self {
+            settings: map.settings,
+            rebalance_count: map.rebalance_count,
+            node_ids: nodes.map(|node| node.id.clone()).collect(),
+        }
+    }
 }
 
 /// The state of one term of leadership.
@@ -46,6 +69,8 @@ pub(crate) struct Decision {
 pub(crate) struct Planner {
     timers: Timers,
     load: LoadMeter,
+    /// The current request, once a round has found nothing left to do for it.
+    completed_request: Option<RequestedState>,
 }
 
 /// One decision in the making.
@@ -59,6 +84,8 @@ struct Round<'a> {
     /// The memory of one copy of the active layout that all reports confirm.
     confirmed_copy_bytes: u64,
     activity: Option<String>,
+    /// Whether the round has any activity besides planning to train a layout again.
+    has_pending_work: bool,
 }
 
 impl Planner {
@@ -79,6 +106,7 @@ impl Planner {
             total_bytes: observation.estimate_total_bytes(map),
             confirmed_copy_bytes: observation.estimate_confirmed_copy_bytes(map),
             activity: None,
+            has_pending_work: false,
         };
         round.update_membership();
         round.drop_obsolete_layouts();
@@ -89,6 +117,10 @@ impl Planner {
         }
         let layout_request = round.request_layout();
         round.describe_copies();
+        let request = RequestedState::from_map(&round.map);
+        let is_change_complete =
+            !round.has_pending_work || self.completed_request.as_ref() == Some(&request);
+        self.completed_request = is_change_complete.then_some(request);
         if round.map != *map {
             round.set_activity(|| "changing the shard map".into());
         }
@@ -96,6 +128,7 @@ impl Planner {
             map: round.map,
             layout_request,
             activity: round.activity,
+            is_change_complete,
         }
     }
 }
@@ -103,6 +136,7 @@ impl Planner {
 impl Round<'_> {
     /// Keeps the first activity of the round.
     fn set_activity(&mut self, describe: impl FnOnce() -> String) {
+        self.has_pending_work = true;
         self.activity.get_or_insert_with(describe);
     }
 

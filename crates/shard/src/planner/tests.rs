@@ -41,6 +41,7 @@ struct Cluster {
     /// Searches per second of each shard of the active layout.
     search_rates: Vec<f32>,
     activity: Option<String>,
+    is_change_complete: bool,
     core_count: u32,
     busy_percent: u32,
     /// The memory that a node reports for each of its copies.
@@ -198,6 +199,7 @@ impl Cluster {
             self.planner
                 .decide(&self.map, &self.observation, self.now - self.elected_at);
         self.map_count += usize::from(decision.map != self.map);
+        self.is_change_complete = decision.is_change_complete;
         (self.map, self.activity) = (decision.map, decision.activity);
         if let Some(request) = decision.layout_request {
             self.map.adopt_layout(self.train_layout(&request));

@@ -22,6 +22,8 @@ pub struct Overview {
     pub state: Arc<MapState>,
     /// What the cluster is doing or waiting for. `None` means that it has settled.
     pub activity: Option<String>,
+    /// Whether the settings, rebalances and removals in the map have been carried out.
+    pub is_change_complete: bool,
     observation: Observation,
 }
 
@@ -42,16 +44,19 @@ impl Topology {
     pub fn get_overview(&self) -> Overview {
         let state = self.get_map();
         let status = self.shared.planner_status.lock().clone();
-        let activity = if self.shared.log.get_leader().is_none() {
-            Some("waiting for a leader".into())
+        let (activity, is_change_complete) = if self.shared.log.get_leader().is_none() {
+            (Some("waiting for a leader".into()), false)
         } else if status.map_version != state.version {
-            Some("changing the shard map".into())
+            (Some("changing the shard map".into()), false)
         } else {
-            status.activity
+            // A leader of release 0.3 reports only the activity.
+            let is_change_complete = status.is_change_complete || status.activity.is_none();
+            (status.activity, is_change_complete)
         };
         Overview {
             state,
             activity,
+            is_change_complete,
             observation: self.shared.observe_nodes(),
         }
     }

@@ -59,9 +59,7 @@ impl Term {
 
     async fn run_round(&mut self, shared: &Arc<Shared>) -> Result<()> {
         let state = shared.get_state();
-        let mut map = state.map.clone();
-        // Another leader removed it as unused just before this map was committed.
-        map.discard_next_layout_if(|next| state.find_layout(next.id).is_none());
+        let mut map = state.copy_usable_map(&shared.store.pin_latest());
         if let Some(Ok(result)) = self.training.try_join_next() {
             self.stored_layout = Some(result?);
         }
@@ -77,6 +75,7 @@ impl Term {
         *shared.planner_status.lock() = PlannerStatus {
             map_version: if is_changed { 0 } else { state.version },
             activity: decision.activity,
+            is_change_complete: decision.is_change_complete,
         };
         if is_changed {
             shared.commit_map(&state, &decision.map).await?;

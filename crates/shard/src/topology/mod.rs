@@ -43,6 +43,7 @@ const COLLECTION_INTERVAL: Duration = Duration::from_millis(500);
 struct PlannerStatus {
     map_version: u64,
     activity: Option<String>,
+    is_change_complete: bool,
 }
 
 struct Shared {
@@ -254,6 +255,7 @@ impl Topology {
             *self.shared.planner_status.lock() = PlannerStatus {
                 map_version: request.map_version,
                 activity: request.activity,
+                is_change_complete: request.is_change_complete,
             };
         }
         let status = self.shared.planner_status.lock().clone();
@@ -266,6 +268,7 @@ impl Topology {
             reports: reports.export_all(now),
             map_version: status.map_version,
             activity: status.activity,
+            is_change_complete: status.is_change_complete,
         }
     }
 }
@@ -361,6 +364,7 @@ async fn send_reports<F>(
                 *shared.planner_status.lock() = PlannerStatus {
                     map_version: response.map_version,
                     activity: response.activity,
+                    is_change_complete: response.is_change_complete,
                 };
             }
             Ok(Err(error)) => tracing::debug!(%error, "the leader did not take the reports"),
@@ -388,6 +392,7 @@ async fn collect_reports<F>(
         let request = ExchangeReportsRequest {
             map_version: status.map_version,
             activity: status.activity,
+            is_change_complete: status.is_change_complete,
             reports: shared.reports.lock().export_all(sent_at),
         };
         let (log_nodes, reports) = (shared.list_log_nodes(), &shared.reports);

@@ -32,6 +32,16 @@ impl MapState {
         self.layouts.iter().find(|layout| layout.get_id() == id)
     }
 
+    /// Returns the map without a next layout that the later `snapshot` lacks. A leader can delete a
+    /// layout as unused just before or after the delayed map of a former leader names it.
+    pub(super) fn copy_usable_map(&self, snapshot: &Snapshot) -> ShardMap {
+        let mut map = self.map.clone();
+        map.discard_next_layout_if(|next| {
+            (snapshot.get_metadata(&Layout::format_metadata_key(next.id))).is_none()
+        });
+        map
+    }
+
     /// Returns the state in `snapshot`, unless it equals this one.
     pub(super) fn load_newer(&self, snapshot: &Snapshot) -> Option<Self> {
         let Some(entry) = snapshot.get_metadata(ShardMap::METADATA_KEY) else {
@@ -136,5 +146,48 @@ impl Shared {
         let state = states.wait_for(|state| state.version >= version);
         // With an older map, the caller's next change fails its precondition.
         let _ = tokio::time::timeout(COMMIT_TIMEOUT, state).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_store::Store;
+
+    use super::*;
+    use crate::LayoutSummary;
+
+    #[test]
+    fn a_layout_that_is_deleted_after_a_map_has_named_it_is_not_built() {
+        let (store, mut writer) = Store::open_in_memory();
+        let mut set_metadata = |key: &str, expected_timestamp, value: Option<&[u8]>| {
+            let command = Command {
+                request_id: None,
+                collection: "",
+                operation: Operation::SetMetadata(MetadataUpdate {
+                    key,
+                    expected_timestamp,
+                    value,
+                }),
+            };
+            let mut results = writer.apply_batch(Timestamp(1), &[command.encode()]);
+            results.remove(0).unwrap()
+        };
+        let map = ShardMap {
+            next: Some(LayoutSummary {
+                id: 1,
+                shard_count: 2,
+                placement: Default::default(),
+                rebalance_count: 0,
+                trained_collections: Default::default(),
+            }),
+            ..ShardMap::default()
+        };
+        let key = Layout::format_metadata_key(1);
+        let timestamp = set_metadata(&key, Timestamp::ZERO, Some(&Layout::new(1, 2).encode()));
+        set_metadata(ShardMap::METADATA_KEY, Timestamp::ZERO, Some(&map.encode()));
+        let state = MapState::default().load_newer(&store.pin_latest()).unwrap();
+        assert_eq!(state.copy_usable_map(&store.pin_latest()), map);
+        set_metadata(&key, timestamp, None);
+        assert_eq!(state.copy_usable_map(&store.pin_latest()).next, None);
     }
 }

@@ -395,3 +395,49 @@ fn moved_index_nodes_keep_their_copies_until_the_previous_replicas_have_rebuilt_
     cluster.wait_until_settled();
     (0..=3).for_each(|replica| assert_eq!(cluster.count_copies(replica), [1; 2]));
 }
+
+#[test]
+fn a_change_completes_while_new_collections_cause_one_layout_after_another() {
+    let changes: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.map.settings.shard_count = Some(3),
+        |cluster| cluster.map.settings.copy_count = Some(2),
+        |cluster| cluster.map.rebalance_count += 1,
+        |cluster| {
+            cluster.remove_node("i0");
+            cluster.set_running("i0", false);
+        },
+    ];
+    let add_collection_and_run_round = |cluster: &mut Cluster| {
+        cluster.observation.collections[0].id.0.0 += 1;
+        cluster.run_round();
+        assert!(cluster.activity.is_some());
+    };
+    for apply_change in changes {
+        let mut cluster = start_cluster(1, 4, 2, 1 << 20);
+        for _ in 0..3 {
+            add_collection_and_run_round(&mut cluster);
+        }
+        assert!(cluster.map.next.is_some() && cluster.is_change_complete);
+        apply_change(&mut cluster);
+        let is_complete = (0..200).any(|_| {
+            add_collection_and_run_round(&mut cluster);
+            cluster.is_change_complete
+        });
+        assert!(is_complete, "{:?}", cluster.activity);
+
+        let ShardMap {
+            settings,
+            rebalance_count,
+            ..
+        } = cluster.map;
+        let [shard_count, copy_count] =
+            [settings.shard_count, settings.copy_count].map(|count| count.unwrap() as usize);
+        assert_eq!(cluster.count_copies(0), vec![copy_count; shard_count]);
+        assert_eq!(cluster.get_active().rebalance_count, rebalance_count);
+        assert!(cluster.map.nodes.iter().all(|node| !node.is_leaving));
+        for _ in 0..50 {
+            add_collection_and_run_round(&mut cluster);
+            assert!(cluster.is_change_complete);
+        }
+    }
+}
