@@ -42,6 +42,9 @@ export function getEnvironmentVariable(name: string): string {
   return process.env[name] ?? assert.fail(`the environment variable ${name} is not set`);
 }
 
+/** Release 0.3.0 can panic at a shutdown. Only that release prints a thread id, in parentheses. */
+const KNOWN_PANIC = /\) panicked at .*\nA Tokio 1\.x context was found, but it is being shutdown/g;
+
 export class TestCluster {
   nodes: TestNode[] = [];
   urls: string[] = [];
@@ -82,7 +85,7 @@ export class TestCluster {
       .filter((name) => name.endsWith(".log"))
       .map((name) => readFileSync(join(this.#directory, name), "utf8"));
     rmSync(this.#directory, { recursive: true, force: true });
-    for (const log of logs) assert.doesNotMatch(log, /panicked at/);
+    for (const log of logs) assert.doesNotMatch(log.replace(KNOWN_PANIC, ""), /panicked at/);
     for (const child of this.#processes) assert.notEqual(child.signalCode, "SIGABRT");
   }
 

@@ -37,6 +37,8 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 
 - SIGSTOP takes effect later than `kill` returns. `Node::pause` and the TypeScript tests now wait until every thread has stopped, as two tests already did.
 - The Python tests and one test of checksums asked once for the leader, and now wait for the end of an election.
+- A node's panic fails a test, and release 0.3.0 also has [the panic at a shutdown](../../bugs/shutdown-aborts-with-open-connections.md): in 2 of 14 stops with open uploads.
+  The Rust and TypeScript harnesses ignore that one panic of that release. No test had failed by it.
 
 ## Not fixed
 
