@@ -11,5 +11,5 @@ while it waits for its text round.
 **Cost.** A search of several rounds assigns its rows to groups twice in each, and keeps 8 bytes for each dropped row. Exact results do not change. If rows have several values
 and an approximate round has missed a group's best row, a dropped row counts as missed until a round returns it again. Concurrent searches can get `OVERLOADED`.
 
-**Tests.** `only_the_selected_rows_are_kept_between_rounds` and `a_grouped_search_is_charged_for_its_selected_hits_between_rounds`. In the tester's script, all eight searches succeed.
+**Tests.** `only_the_selected_rows_are_kept_between_rounds` and `a_grouped_search_is_charged_for_its_selected_hits_between_rounds`. In two runs of the tester's script, 14 of 16 searches succeeded, two got `OVERLOADED`, and the node peaked at 547 MiB.
 The charges of the local round and of the hybrid search have no test of their own.

@@ -11,4 +11,4 @@ only retraining is left, and keeps it until the settings, the rebalance count or
 **Cost.** One more field in the shard status and in the exchange of reports, which 0.3.0 ignores. With a leader of that release the wait is as before. A change of `--copies`,
 and any wait after an election, still lasts until the layout that is being built is active.
 
-**Tests.** `a_change_completes_while_new_collections_cause_one_layout_after_another` and `a_wait_ignores_the_changes_that_follow_its_own`.
+**Tests.** `a_change_completes_while_new_collections_cause_one_layout_after_another`, `a_change_is_not_complete_when_only_the_previous_one_has_released_its_copies` and `a_wait_ignores_the_changes_that_follow_its_own`.

@@ -111,6 +111,9 @@ impl Planner {
         round.update_membership();
         round.drop_obsolete_layouts();
         let has_deferred_builds = round.assign_copies();
+        // A replica balances its copies only in the round after it has released the outgoing ones.
+        let active = round.map.active.as_ref();
+        round.has_pending_work |= active.is_some_and(|active| round.has_outgoing_copies(active));
         round.release_copies();
         if round.map == *map && !has_deferred_builds {
             round.activate_next_layout();

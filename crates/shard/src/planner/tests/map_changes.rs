@@ -441,3 +441,17 @@ fn a_change_completes_while_new_collections_cause_one_layout_after_another() {
         }
     }
 }
+
+#[test]
+fn a_change_is_not_complete_when_only_the_previous_one_has_released_its_copies() {
+    let mut cluster = start_cluster(1, 6, 2, 1 << 20);
+    cluster.map.settings.copy_count = Some(3);
+    cluster.wait_until_settled();
+    cluster.run_for(30);
+    for copy_count in [2, 1] {
+        cluster.map.settings.copy_count = Some(copy_count);
+        cluster.run_round();
+    }
+    run_until(&mut cluster, |cluster| cluster.is_change_complete);
+    assert_eq!(cluster.count_copies(0), [1, 1]);
+}
