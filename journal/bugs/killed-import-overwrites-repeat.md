@@ -22,6 +22,6 @@ A running import then reads again and sends the two halves, so the last row stil
   without the cleanup. Any write with an unknown outcome can commit in this way, and so can the final write of a killed `restore`.
 - A single row that another client rewrites during 8 attempts in a row is sent without a condition, because the import could otherwise never end.
 
-**Costs.** One strong read for each batch, which returns the vectors of the rows that exist, and below cluster version 4 their attributes. The log carries each id twice.
+**Costs.** One strong read for each batch, which below cluster version 4 returns the whole rows. The log carries each id twice.
 
 **Test.** `delayed_batch_overwrites_a_newer_row_only_if_its_import_sends_it_again` and `tests/known_bugs/fixed/killed_import_overwrites_repeat.py` failed before the fix.

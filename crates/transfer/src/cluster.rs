@@ -143,19 +143,21 @@ pub(crate) async fn read_with_retries<R: ReadOperation>(
     retry_until_timeout(move || client.read(request.clone(), &Route::Any)).await
 }
 
-/// Returns the rows of `collection` with `ids`, as of every acknowledged write.
+/// Returns the rows of `collection` with `ids`, as of every acknowledged write. `include_content`
+/// selects their vectors and attributes, whose records may be damaged.
 pub(crate) async fn fetch_rows(
     client: &Client,
     collection: &str,
     ids: &[String],
-    include_attributes: bool,
+    include_content: bool,
 ) -> tidegate_core::Result<Vec<Row>> {
     let mut rows = Vec::new();
     for ids in ids.chunks(IDS_PER_REQUEST) {
         let request = GetRequest {
             collection: collection.to_owned(),
             ids: ids.to_vec(),
-            include_attributes: (!include_attributes).then_some(false),
+            include_attributes: (!include_content).then_some(false),
+            include_vectors: (!include_content).then_some(false),
             options: Some(create_strong_read_options()),
             ..GetRequest::default()
         };

@@ -25,6 +25,7 @@ pub struct RowFormat {
 
 impl RowFormat {
     fn parse(
+        include_vectors: Option<bool>,
         include_attributes: Option<bool>,
         names: Option<&AttributeNames>,
         version: ClusterVersion,
@@ -34,7 +35,7 @@ impl RowFormat {
             version.check_feature(ClusterVersion::V4, "include_attributes")?;
         }
         Ok(Self {
-            include_vectors: true,
+            include_vectors: include_vectors.unwrap_or(true),
             include_attributes,
             projection: names
                 .map(|list| Projection::parse(&list.names))
@@ -90,6 +91,7 @@ impl LocalRead for GetRequest {
         Ok(ParsedGet {
             scope: Scope::parse_field(self.options.as_ref().map_or("", |options| &options.scope))?,
             format: RowFormat::parse(
+                self.include_vectors,
                 self.include_attributes,
                 self.attribute_names.as_ref(),
                 version,
@@ -187,14 +189,12 @@ impl LocalRead for ScanRequest {
             filter: parse_filter(&self.filter, version)?,
             cursor,
             limit,
-            format: RowFormat {
-                include_vectors: self.include_vectors.unwrap_or(true),
-                ..RowFormat::parse(
-                    self.include_attributes,
-                    self.attribute_names.as_ref(),
-                    version,
-                )?
-            },
+            format: RowFormat::parse(
+                self.include_vectors,
+                self.include_attributes,
+                self.attribute_names.as_ref(),
+                version,
+            )?,
         })
     }
 

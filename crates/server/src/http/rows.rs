@@ -78,6 +78,7 @@ async fn get(PathParameter(collection): PathParameter, call: Call) -> HttpResult
         options: body.take_options(),
         collection,
         ids: body.ids.0,
+        include_vectors: None,
         include_attributes: body
             .include_attributes
             .as_ref()
