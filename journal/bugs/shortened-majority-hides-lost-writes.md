@@ -4,10 +4,10 @@ Found by the developer (a model) of [the rule for emptied majorities](empty-subs
 
 **Cause.** Each of the two had detected its loss, but reported it like a lag.
 
-**Fix.** A node stores the position that its log had reached in `log/lost-entries`, and its peers ask for it. A voter whose position is beyond the newest log counts like an emptied one. If those are a majority, the cluster waits for a former directory or for `proceed-without`.
+**Fix.** A node stores the position that its log had reached in `log/lost-entries`, and reports it to its peers. A voter whose position is beyond the newest log counts like an emptied one. If those are a majority, the cluster waits for a former directory or for `proceed-without`.
 If another voter has the entries, it recovers as before.
 
-**Cost.** A deliberate rollback of most nodes without a reboot now needs `proceed-without`. The new request goes only to builds with cluster version 4, and release 0.3.0 ignores the file.
+**Cost.** A deliberate rollback of most nodes without a reboot now needs `proceed-without`. Older builds ignore the position and the file.
 
 **Limit.** After a reboot nothing shows that a whole directory is an older copy, and a partly refilled one looks the same. Two such disks and a lagging node give the same reports as one such disk, a lagging node and a current one, from which the cluster must recover.
 

@@ -25,7 +25,6 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidegate_core::ClusterVersion;
 use tokio::time::Instant;
 
 use crate::branch::{Branch, ReportedBranches};
@@ -34,7 +33,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{find_report_url, has_forked, report_fork};
 use crate::history::check_log_not_forked;
-use crate::markers::{Marker, MissingEntries, read_lost_position};
+use crate::markers::{Marker, MissingEntries};
 use crate::member_history::MemberHistory;
 use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
@@ -61,8 +60,6 @@ struct PeerState {
     node: NodeDescription,
     details: NodeDetails,
     record_report: Option<RecordReport>,
-    /// See [`read_lost_position`].
-    lost_position: Option<LogPosition>,
 }
 
 enum Answer {
@@ -107,9 +104,7 @@ struct RejoinCoordinator<'a> {
     is_loss_accepted: bool,
     /// The term of each member whose latest report has an empty log.
     empty_member_terms: BTreeMap<ReplicaId, u64>,
-    /// See [`read_lost_position`].
-    own_lost_position: Option<LogPosition>,
-    /// That position for each member, from its latest report.
+    /// The latest [`NodeDetails::lost_position`] of each member.
     lost_positions: BTreeMap<ReplicaId, Option<LogPosition>>,
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
@@ -173,7 +168,6 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         was_sole_voter: Marker::SoleVoter.is_present(directory)?,
         is_loss_accepted: Marker::AcceptedLoss.is_present(directory)?,
         empty_member_terms: BTreeMap::new(),
-        own_lost_position: read_lost_position(directory, last_log)?,
         lost_positions: BTreeMap::new(),
         started_at: Instant::now(),
         answered_urls: BTreeSet::new(),
@@ -261,7 +255,6 @@ impl RejoinCoordinator<'_> {
                 node,
                 details,
                 record_report: None,
-                lost_position: self.own_lost_position,
             };
             self.record_description(self.get_round(), state);
         }
@@ -592,10 +585,9 @@ impl RejoinCoordinator<'_> {
             mut node,
             details,
             record_report,
-            lost_position,
         } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
-        let seed_urls = details.seed_urls.clone();
+        let (seed_urls, lost_position) = (details.seed_urls.clone(), details.lost_position);
         // A forked node reports an empty log, but has acknowledged nothing on this branch.
         let has_empty_log = node.report.last_log.is_none() && !details.is_log_forked;
         if let Some(cluster_id) = node.cluster_id {
@@ -754,14 +746,7 @@ async fn fetch_peer_state(
     url: &str,
     needs_record_report: bool,
 ) -> Result<Box<PeerState>, PeerError> {
-    let peer = Peer::at_url(context, url);
-    let (node, details) = peer.describe_with_details().await?;
-    let is_own_cluster =
-        node.cluster_id.is_some() && node.cluster_id == context.identity.get_cluster_id();
-    let lost_position = match details.has_missing_entries && is_own_cluster {
-        true => fetch_lost_position(&peer).await?,
-        false => None,
-    };
+    let (node, details) = Peer::at_url(context, url).describe_with_details().await?;
     let record_report = match needs_record_report {
         true => fetch_record_report(context, &node.member).await,
         false => None,
@@ -770,22 +755,7 @@ async fn fetch_peer_state(
         node,
         details,
         record_report,
-        lost_position,
     }))
-}
-
-async fn fetch_lost_position(peer: &Peer) -> Result<Option<LogPosition>, PeerError> {
-    let connection = peer.connect(Lane::Control).await?;
-    if !connection.supports_version(ClusterVersion::V4) {
-        return Ok(None);
-    }
-    match connection
-        .call(Request::FetchLostPosition, CONTROL_TIMEOUT)
-        .await?
-    {
-        Response::LostPosition(position) => Ok(position),
-        _ => Err(PeerError::NoResponse),
-    }
 }
 
 async fn request_rejoin_entry(context: &Arc<Context>) -> Answer {

@@ -21,7 +21,7 @@ use crate::catch_up::CatchUpTarget;
 use crate::context::Context;
 use crate::faults::check_disk_space;
 use crate::history::check_log_not_forked;
-use crate::markers::Marker;
+use crate::markers::{Marker, UNKNOWN_LOST_POSITION, read_lost_position};
 use crate::raft_network::NetworkFactory;
 use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
@@ -235,6 +235,15 @@ impl Consensus {
             leader: context.view.borrow().leader,
             has_data: context.store.get_applied_timestamp() > Timestamp::ZERO,
         };
+        let directory = &context.config.directory;
+        // Admission removes the markers, so an admitted node answers without disk access.
+        let has_missing_entries = context.get_recovery_cause().is_some()
+            && Marker::MissingEntries.is_present(directory).unwrap_or(true);
+        let lost_position = match has_missing_entries {
+            true => read_lost_position(directory, description.report.last_log)
+                .unwrap_or(Some(UNKNOWN_LOST_POSITION)),
+            false => None,
+        };
         let details = NodeDetails {
             committed,
             committed_membership,
@@ -243,12 +252,9 @@ impl Consensus {
             member_history: context.member_history.borrow().clone(),
             log_epochs: list_log_epochs(context),
             is_log_forked: check_log_not_forked(context).is_err(),
-            // Admission removes the marker, so an admitted node answers without disk access.
-            has_missing_entries: context.get_recovery_cause().is_some()
-                && Marker::MissingEntries
-                    .is_present(&context.config.directory)
-                    .unwrap_or(true),
+            has_missing_entries,
             empty_start_id: context.checksums.get_empty_start_id(),
+            lost_position,
         };
         Ok((description, details))
     }

@@ -173,6 +173,12 @@ const LOST_POSITION_FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 
+/// The lost position of a log that may have had any entry. It is beyond every log.
+pub(crate) const UNKNOWN_LOST_POSITION: LogPosition = LogPosition {
+    term: u64::MAX,
+    index: u64::MAX,
+};
+
 /// Returns the newest entry that the log in `directory`, which ends at `last_log`, is known to have
 /// flushed and lost since its last admission. Unlike [`MissingEntries`], it is absent for a log that lags.
 pub(crate) fn read_lost_position(

@@ -12,7 +12,6 @@ use crate::checksums::report_checksums;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::history::check_log_not_forked;
-use crate::markers::read_lost_position;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
 use crate::raft_types::{Proposal, Raft, to_position};
@@ -128,11 +127,6 @@ pub(crate) async fn handle_request(
             commit_rejoin_entry(raft, Proposal::RejoinWithRecord { replica, record_id }).await?
         }
         Request::FetchRecordReport => Response::RecordReport(report_record(context)),
-        Request::FetchLostPosition => {
-            let last_log = consensus.wal.get_last_log_id().map(to_position);
-            let position = read_lost_position(&context.config.directory, last_log);
-            Response::LostPosition(position.map_err(|_| RequestError::Recovering)?)
-        }
         Request::Describe => Response::Description(consensus.describe(context).await?.0),
         Request::DescribeWithDetails => {
             Response::DescriptionWithDetails(consensus.describe(context).await?.into())

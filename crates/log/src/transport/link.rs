@@ -24,6 +24,8 @@ use crate::context::Context;
 use crate::faults::LogFaults;
 use crate::host::Socket;
 use crate::queue::MAX_COMMAND_BYTES;
+use crate::rejoin::LogPosition;
+use crate::space::Resource;
 
 /// Limits connecting, and then the TLS handshake and the greetings.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -196,18 +198,22 @@ impl Link {
                     .map(std::mem::take)
                     .unwrap_or_default();
                 let version = check_peer_build(&self.context, &self.peer_build)?;
+                let lost_position = body.get_lost_position_mut().and_then(Option::take);
                 let branch = body
                     .get_payload_mut()
                     .is_none()
                     .then(|| Branch::get_local(&self.context))
-                    .filter(|branch| branch.term_epoch > 0);
+                    .filter(|branch| branch.term_epoch > 0 || lost_position.is_some());
                 let envelope = self.wrap(id, body);
                 let alarms =
                     Vec::from_iter(envelope.gossip.iter().map(|item| item.report.space_alarm));
                 let frame = (envelope, version.to_number(), alarms);
-                match branch {
-                    Some(branch) => encode_frame(&mut buffer, &(frame, branch), 0)?,
-                    None => encode_frame(&mut buffer, &frame, payload.len())?,
+                match (branch, lost_position) {
+                    (Some(branch), Some(position)) => {
+                        encode_frame(&mut buffer, &(frame, branch, position), 0)?;
+                    }
+                    (Some(branch), None) => encode_frame(&mut buffer, &(frame, branch), 0)?,
+                    (None, _) => encode_frame(&mut buffer, &frame, payload.len())?,
                 }
                 if payload.is_empty() && buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
@@ -244,10 +250,15 @@ impl Link {
 
     /// Decodes an envelope and adopts the sender's required version, which follows it with the space
     /// alarm of each gossip item. The payload ends the frame, or else, after epoch 0, the sender's branch.
+    /// A description with a lost position has a branch in any epoch, and ends with that position.
     fn decode_envelope<T: Message>(&self, frame: &Bytes) -> io::Result<Envelope<T>> {
         check_peer_build(&self.context, &self.peer_build)?;
         let (mut envelope, rest): (Envelope<T>, _) =
             postcard::take_from_bytes(frame).map_err(io::Error::other)?;
+        // A node without a cluster may join the sender's before it uses the description.
+        if let Some(position) = envelope.body.get_lost_position_mut() {
+            *position = decode_lost_position(rest);
+        }
         if self.is_from_own_cluster(&envelope) {
             let ((number, alarms), rest): ((_, Vec<_>), _) =
                 postcard::take_from_bytes(rest).map_err(io::Error::other)?;
@@ -318,6 +329,13 @@ impl Link {
     }
 }
 
+/// Returns the lost position in `trailer`, the bytes after an envelope, or `None` if they end before it.
+fn decode_lost_position(trailer: &[u8]) -> Option<LogPosition> {
+    let (_version, _alarms, _branch, position): (u32, Vec<Option<Resource>>, Branch, _) =
+        postcard::from_bytes(trailer).ok()?;
+    Some(position)
+}
+
 /// Appends a frame, except for the `payload_bytes` that the caller sends after it.
 fn encode_frame(
     buffer: &mut Vec<u8>,
@@ -330,4 +348,21 @@ fn encode_frame(
     let length = (buffer.len() - start - LENGTH_BYTES + payload_bytes) as u32;
     buffer[start..][..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_trailer_of_an_older_build_has_no_lost_position() {
+        let (version, alarms) = (4_u32, vec![None::<Resource>; 3]);
+        let mut trailer = postcard::to_stdvec(&(version, alarms)).unwrap();
+        assert_eq!(decode_lost_position(&trailer), None);
+        trailer.extend(postcard::to_stdvec(&Branch::from_epoch(7)).unwrap());
+        assert_eq!(decode_lost_position(&trailer), None);
+        let position = LogPosition { term: 2, index: 9 };
+        trailer.extend(postcard::to_stdvec(&position).unwrap());
+        assert_eq!(decode_lost_position(&trailer), Some(position));
+    }
 }

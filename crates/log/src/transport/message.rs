@@ -178,14 +178,17 @@ pub(crate) enum Request {
     FetchPosition,
     /// Needs cluster version 4.
     Difference(DifferenceRequest),
-    /// See [`crate::markers::read_lost_position`]. It needs a build with cluster version 4.
-    FetchLostPosition,
 }
 
 /// The body of an envelope.
 pub(super) trait Message: Serialize + DeserializeOwned {
     /// Returns the bytes that end the frame instead of being serialized.
     fn get_payload_mut(&mut self) -> Option<&mut Bytes> {
+        None
+    }
+
+    /// Returns the [`NodeDetails::lost_position`] of a description.
+    fn get_lost_position_mut(&mut self) -> Option<&mut Option<LogPosition>> {
         None
     }
 
@@ -197,6 +200,13 @@ pub(super) trait Message: Serialize + DeserializeOwned {
 }
 
 impl Message for Result<Response, RequestError> {
+    fn get_lost_position_mut(&mut self) -> Option<&mut Option<LogPosition>> {
+        match self {
+            Ok(Response::DescriptionWithDetails(node)) => Some(&mut node.1.lost_position),
+            _ => None,
+        }
+    }
+
     fn get_term_epoch(&self) -> Option<u32> {
         let vote = match self {
             Ok(Response::HigherVote(vote)) => vote,
@@ -215,7 +225,6 @@ impl Message for Result<Response, RequestError> {
             Err(_)
                 | Ok(Response::Description(_)
                     | Response::DescriptionWithDetails(_)
-                    | Response::LostPosition(_)
                     | Response::Confirmed(_))
         )
     }
@@ -237,7 +246,7 @@ impl Message for Request {
     fn may_cross_branches(&self) -> bool {
         matches!(
             self,
-            Self::Describe | Self::DescribeWithDetails | Self::FetchLostPosition | Self::Confirm { .. }
+            Self::Describe | Self::DescribeWithDetails | Self::Confirm { .. }
             // The coordinator of a forced recovery has compared the branches of its participants.
             | Self::PrepareEpoch { .. } | Self::StoreRecoveredLog(_) | Self::Waive(_)
         )
@@ -307,7 +316,6 @@ pub(crate) enum Response {
     },
     Position(LogTime),
     Difference(DifferenceResponse),
-    LostPosition(Option<LogPosition>),
 }
 
 impl Response {
@@ -394,6 +402,10 @@ pub(crate) struct NodeDetails {
     pub(crate) is_log_forked: bool,
     /// A random id if its start found neither a checkpoint nor a log entry, and else 0.
     pub(crate) empty_start_id: u64,
+    /// See [`crate::markers::read_lost_position`]. It ends the frame of a response, where older
+    /// builds ignore it.
+    #[serde(skip)]
+    pub(crate) lost_position: Option<LogPosition>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
