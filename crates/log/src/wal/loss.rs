@@ -5,7 +5,9 @@ use std::io;
 use super::WalOptions;
 use super::end_file::END_FILE_NAME;
 use super::recovery::RecoveredLog;
-use crate::markers::{Marker, MissingEntries, read_lost_position, write_lost_position};
+use crate::markers::{
+    Marker, MissingEntries, UNKNOWN_LOST_POSITION, read_lost_position, write_lost_position,
+};
 use crate::rejoin::FlushedState;
 
 const REPAIR_ADVICE: &str = "if the node has peers, start it with seeds and an empty directory, and otherwise restore a backup";
@@ -89,7 +91,10 @@ pub(super) fn record_loss(
     tracing::warn!("{message}; the node needs the later entries from its peers");
     let mut lost = MissingEntries::from_log_end(current.last_log).merge(log.named_entries);
     lost.last_log = lost.last_log.max(named_last_log);
-    let lost_position = read_lost_position(directory, current.last_log)?.max(lost.last_log);
+    let lost_position = match log.has_lost_all_files {
+        true => Some(UNKNOWN_LOST_POSITION),
+        false => read_lost_position(directory, current.last_log)?.max(lost.last_log),
+    };
     write_lost_position(directory, lost_position)?;
     MissingEntries::read_marker(directory, current.last_log)?
         .merge(lost)

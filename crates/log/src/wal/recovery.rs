@@ -28,6 +28,8 @@ pub(super) struct RecoveredLog {
     pub(super) segments: Vec<SealedSegment>,
     /// Whether flushed entries after the checkpoint were lost. A torn final write is not a loss.
     pub(super) has_lost_entries: bool,
+    /// Whether the segments and the [`EndFile`] were all lost, so that no file names the log's end.
+    pub(super) has_lost_all_files: bool,
     /// Whether the [`EndFile`] names flushed entries after the last intact frame.
     pub(super) has_lost_tail: bool,
     /// Whether the device cannot read a block that may hold a frame after the last intact one.
@@ -134,7 +136,9 @@ pub(super) fn recover(
     // Frames are contiguous, so none was flushed behind that end.
     log.has_unreadable_tail &= !is_end_proven;
     // Every start writes a frame before any checkpoint, so the files have been removed.
-    log.has_lost_entries |= log.segments.is_empty() && checkpoint.is_some();
+    let has_lost_segments = log.segments.is_empty() && checkpoint.is_some();
+    log.has_lost_entries |= has_lost_segments;
+    log.has_lost_all_files = has_lost_segments && flushed_end.is_none();
     if !log.index.contains(checkpoint) {
         log.index.reset(checkpoint);
     }

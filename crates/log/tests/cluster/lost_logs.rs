@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidegate_core::{ClusterTerm, ErrorCode, Timestamp};
 use tidegate_log::RecoveryCause;
 
+use crate::checksums::shut_down;
 use crate::harness::*;
 use crate::outages::proceed_without;
 use crate::sole_copy::move_single_node;
@@ -147,6 +148,60 @@ async fn a_majority_regains_lost_entries_that_another_voter_has() {
     nodes.iter().for_each(Node::start);
     cluster.wait_until_converged().await;
     assert!(nodes[0].has_row("a") && nodes[0].has_row("b"));
+}
+
+#[tokio::test]
+async fn a_majority_that_has_lost_its_log_directories_waits_for_a_forced_recovery() {
+    for is_first_emptied in [false, true] {
+        let cluster = Cluster::start(3, |_| {}).await;
+        let nodes = &cluster.nodes;
+        for node in nodes {
+            shut_down(node).await;
+        }
+        nodes.iter().for_each(Node::start);
+        nodes[2].upsert("after-checkpoint").await;
+        cluster.wait_until_converged().await;
+        nodes[2].stop();
+        let token = write_row(&nodes[0], "lost").await;
+        for node in &nodes[..2] {
+            node.stop();
+            fs::remove_dir_all(&node.config.directory).unwrap();
+        }
+        if is_first_emptied {
+            nodes[0].erase_directory();
+        }
+        // The second start finds the segments of the first.
+        for _ in 0..2 {
+            nodes.iter().for_each(Node::stop);
+            nodes.iter().for_each(Node::start);
+            for node in nodes {
+                node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+            }
+        }
+        nodes[0].stop();
+        let log = nodes[2].get_log();
+        log.proceed_without([0].into()).await.unwrap();
+        nodes[0].start();
+        cluster.wait_until_converged().await;
+        assert_token_is_invalid(&nodes[0], token).await;
+    }
+}
+
+#[tokio::test]
+async fn a_minority_that_has_lost_its_log_directory_recovers_without_a_leader() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let nodes = &cluster.nodes;
+    for node in nodes {
+        shut_down(node).await;
+    }
+    nodes.iter().for_each(Node::start);
+    nodes[0].upsert("kept").await;
+    nodes.iter().for_each(Node::stop);
+    nodes.iter().for_each(Node::erase_flush_record);
+    fs::remove_dir_all(&nodes[0].config.directory).unwrap();
+    nodes.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    assert!(nodes[0].has_row("kept"));
 }
 
 /// Makes node 2 a follower that receives heartbeats, but no entries on its present connections.
