@@ -58,5 +58,5 @@ An audit of the installation found no cycle of locks. Heartbeats go unanswered d
 
 | Test | Failure | What is known |
 |---|---|---|
-| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits` | Its nodes were never all ready and responsive at once. | Alone on three cores it uses 62 s of CPU in 32 s. On 0.75 cores, 5 of 8 runs failed, also with their files in memory and the `ingest` threads at nice 0. |
+| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits` | Its nodes were never all ready and responsive at once. | Alone on three cores it uses 62 s of CPU in 32 s. On 0.75 cores, 5 of 10 runs failed, also with their files in memory and the `ingest` threads at nice 0. |
 | `sharded_cluster_keeps_promises_through_crashes_and_partitions` | Once, beside another sharded run on two cores, the shard map did not settle. | Two layouts were trained in sequence as `maintenance`, at 10 to 35 s for each collection. |
