@@ -107,7 +107,7 @@ Checked by a model that wrote none of them, by reading each difference. Tests th
 | `dump_rows` in `keys.rs`, and the checker's dump | They send `max_cluster_version`. | A new test covers a caller that sends none. |
 | The checker's messages, and `check_schedule` | More evidence of a failure | No condition changed. |
 
-## Changes since 07addaee
+## Changes from 07addaee to be27a1f5
 
 Checked by a model that wrote none of them, by reading each difference. It ran no Rust test. Tests that only gained cases or assertions are not listed.
 
@@ -115,14 +115,15 @@ Checked by a model that wrote none of them, by reading each difference. It ran n
 
 | Test | Change | Verdict |
 |---|---|---|
-| `the_start_advances_once_the_waiting_bytes_have_been_read` | Deleted with its rule | **Weaker:** no test checks that [the refusals on a busy pipelining connection](../../bugs/pipelined-writes-refused-after-pause.md) end. In one run with 8 outstanding writes, 44 were refused before the node closed the connection, and none at 07addaee. |
+| `the_start_advances_once_the_waiting_bytes_have_been_read` | Deleted with its rule | Was weaker. `busy_pipeline_stays_refused` now checks that [the refusals on a busy pipelining connection](../../bugs/pipelined-writes-refused-after-pause.md) end. In one run with 8 outstanding writes, 44 were refused before the node closed the connection, and none at 07addaee. |
 | `a_repeat_of_each_command_gets_its_first_result_under_overload` | It sends the refused repeat until one is shed. | **Weaker:** a node that sheds only some repeats passes. Every answer must still be the first result. |
 | `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | The leader is blocked until the follower has reported. | **Narrower:** a node that has just restarted can still download from the leader. The manual promises no source. |
 | `multiline_text_with_delimiters_is_accepted` | One note gained a word. | **Narrower,** as the product is: the old note is [now refused](../../bugs/csv-stray-quote-merges-short-row.md), which a new test asserts. |
+| The check for panics in the logs | It ignores the shutdown panic of release 0.3.0. | **Weaker** for the old nodes of a fault run with an upgrade. The same panic of this build still fails, which a unit test checks. |
 
 ### Deleted scripts
 
-Each passed once on a release build with the fixes.
+Each passed once on a release build with the fixes. The last three had weaker replacements, and are back in `fixed`, unchanged.
 
 | Script | The test of its case | Verdict |
 |---|---|---|
@@ -140,7 +141,8 @@ Each passed once on a release build with the fixes.
 | The harnesses, and `test_known_bugs.py` | A panic or a failed wrapper fails the test. | Stricter |
 | Eight refused upserts, the shutdown of a leader, the purge through a lagging replica, the token from the future, the queued updates, the stream's model | [They require one outcome.](vacuous-checks.md#checks-that-could-not-fail) | Stricter. The purge is repeated, but its failure used to pass. |
 | The simulation's scenarios and its addition of members | A healed partition, a slow relay, a secret, fewer repeats | Stricter, with the same seeds and limits |
-| `killed_import_overwrites_repeat` | Moved to `fixed` | Stricter: it must pass. |
+| `killed_import_overwrites_repeat`, `long_tautology_deletes_all_rows` | Moved to `fixed` | Stricter: they must pass. |
+| `tautologies.rs` | It unwraps the guard's result. | Stricter: reaching the step limit no longer counts as "no tautology". |
 | `assert_majority_stops_revived_founders`, `a_lost_write_is_reported` | They erase the flush records. | As strict. With the records the nodes now wait, which `lost_logs.rs` tests. |
 | `found_with_two_of_five`, `members_are_founded_added_replaced_and_removed` | The seeds answer during the founding. | As strict. A new test covers the refusal beside a silent seed. |
 | `another_version_repairs_nothing_and_the_next_start_reports_the_damage` | An update meets the damage, instead of a reader. | As strict. A reader now waits, which a new test covers. |
