@@ -184,6 +184,8 @@ struct RecoveryPlan {
     details: Vec<NodeDetails>,
     /// The one of `nodes` with the newest log.
     newest: NodeDescription,
+    /// The voters that do not answer.
+    missing: BTreeSet<ReplicaId>,
 }
 
 impl RecoveryPlan {
@@ -221,7 +223,13 @@ async fn plan_recovery(
     let voters = newest.report.voters.clone();
     let answering = nodes.iter().map(|node| node.member.replica).collect();
     let missing = &voters - &answering;
-    if missing != *replicas || missing.is_empty() {
+    // Two voters have no quorum without one of them, so an emptied voter may be named while it runs.
+    let names_emptied_voters = matches!(
+        context.get_recovery_cause(),
+        Some(RecoveryCause::EmptiedMajority(emptied))
+            if missing.is_empty() && replicas.iter().all(|replica| emptied.contains(replica))
+    );
+    if replicas.is_empty() || (missing != *replicas && !names_emptied_voters) {
         return Err(make_precondition_error(format!(
             "the members that do not answer are [{}], not [{}]",
             format_node_ids(&missing),
@@ -254,6 +262,7 @@ async fn plan_recovery(
         nodes,
         details,
         newest,
+        missing,
     };
     let (participants, newest) = (plan.list_participants(), &plan.newest);
     // Only a voter can lead the new epoch.
@@ -290,11 +299,12 @@ pub(crate) async fn proceed_without(
         nodes,
         details,
         newest,
+        missing,
     } = &plan;
     let participants = plan.list_participants();
     let highest_term = nodes.iter().map(|node| node.report.term).max();
     let waiver = Waiver {
-        members: replicas,
+        members: missing.clone(),
         epoch: allocate_epoch(&context, highest_term.unwrap_or(0)).await?,
     };
     let make_error = |node: &NodeDescription, error| {

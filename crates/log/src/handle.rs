@@ -435,7 +435,8 @@ impl ReplicatedLog {
     /// epoch. Writes that only those members still have are lost.
     ///
     /// It is refused unless `replicas` are exactly the members that do not answer, the others
-    /// are a quorum, and there is no leader.
+    /// are a quorum, and there is no leader. If all voters answer, `replicas` may instead be voters
+    /// of a [`RecoveryCause::EmptiedMajority`], which then take part.
     pub async fn proceed_without(&self, replicas: BTreeSet<ReplicaId>) -> Result<u32> {
         let context = self.context.clone();
         self.thread

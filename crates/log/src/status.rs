@@ -64,7 +64,7 @@ pub enum RecoveryCause {
     BranchConflict(Vec<(String, u32)>),
     /// The log lacks entries, and no other voter is known.
     MissingEntries,
-    /// These voters, which are a majority, have empty logs or have lost entries that no node has.
+    /// These voters, which are a majority, have empty logs or have lost entries that no voter has.
     EmptiedMajority(Vec<ReplicaId>),
     /// The node is a learner, is behind the retained log, or lacks entries that it may have acknowledged.
     CatchingUp,
@@ -119,7 +119,7 @@ impl fmt::Display for RecoveryCause {
                 formatter,
                 "a majority of the voters have empty logs or have lost their last entries ({}), so \
                  acknowledged writes may be missing; start one of them with its former data \
-                 directory, or stop one and proceed without it",
+                 directory, or proceed without one of them",
                 format_node_ids(replicas)
             ),
             Self::CatchingUp => formatter.write_str("catching up with the log"),

@@ -45,7 +45,7 @@ pub struct InitArgs {
 
 #[derive(Args)]
 pub struct ProceedArgs {
-    /// Exactly the members that `tidegate status` reports as missing
+    /// Exactly the members that `tidegate status` reports as missing, or one of a majority that has lost its logs
     #[arg(required = true, value_parser = normalize_node_id, value_delimiter = ',')]
     node_ids: Vec<String>,
     /// Confirm that writes which only those members hold may be lost

@@ -101,7 +101,7 @@ async fn no_cluster_is_founded_while_a_seed_of_any_founder_is_silent() {
 }
 
 /// Returns a running cluster whose nodes 0 and 1 have saved directories.
-async fn start_with_saved_majority() -> Cluster {
+pub async fn start_with_saved_majority() -> Cluster {
     let cluster = Cluster::start(3, |_| {}).await;
     let nodes = &cluster.nodes;
     nodes.iter().for_each(Node::stop);
@@ -202,6 +202,31 @@ async fn a_minority_that_has_lost_its_log_directory_recovers_without_a_leader() 
     nodes.iter().for_each(Node::start);
     cluster.wait_until_converged().await;
     assert!(nodes[0].has_row("kept"));
+}
+
+#[tokio::test]
+async fn two_voters_that_have_lost_the_newest_entries_accept_a_forced_recovery() {
+    let cluster = Cluster::start(2, |_| {}).await;
+    let nodes = &cluster.nodes;
+    let kept = write_row(&nodes[0], "kept").await;
+    nodes.iter().for_each(Node::stop);
+    nodes.iter().for_each(Node::save_directory);
+    nodes.iter().for_each(Node::start);
+    let token = write_row(&nodes[0], "lost").await;
+    nodes.iter().for_each(Node::stop);
+    nodes.iter().for_each(Node::roll_back_directory);
+    nodes.iter().for_each(Node::start);
+    for node in nodes {
+        node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+    }
+    let log = nodes[0].get_log();
+    for replicas in [[].into(), [2].into()] {
+        let error = log.proceed_without(replicas).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+    }
+    log.proceed_without([1].into()).await.unwrap();
+    assert_token_is_invalid(&nodes[1], token).await;
+    nodes[1].get_log().check_token(kept.0, kept.1).unwrap();
 }
 
 /// Makes node 2 a follower that receives heartbeats, but no entries on its present connections.

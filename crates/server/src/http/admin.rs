@@ -59,7 +59,7 @@ struct MemberPath {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct ProceedRequest {
-    /// Exactly the members that do not answer.
+    /// Exactly the members that do not answer, or if all do, members of a majority that has lost its logs.
     #[schema(value_type = Vec<String>, min_items = 1, max_items = 1000)]
     node_ids: MemberList,
 }
