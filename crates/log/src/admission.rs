@@ -9,8 +9,8 @@
 //! member connects to it. It awaits each node of its cluster that has connected, as it does a seed.
 //!
 //! Reports bound nothing while a majority of the voters have empty logs, or know that they have lost
-//! entries beyond the newest log. The node then waits for one of their disks, or for a forced recovery,
-//! which starts an epoch.
+//! entries beyond every voter's log. The node then waits for one of their disks, or for a forced
+//! recovery, which starts an epoch.
 //!
 //! A node sends its seeds to the other members whenever it rejoins or rereads them. New seeds start
 //! an unfinished admission again.
@@ -106,6 +106,8 @@ struct RejoinCoordinator<'a> {
     empty_member_terms: BTreeMap<ReplicaId, u64>,
     /// The latest [`NodeDetails::lost_position`] of each member.
     lost_positions: BTreeMap<ReplicaId, Option<LogPosition>>,
+    /// The end of each member's log, from its latest report.
+    member_logs: BTreeMap<ReplicaId, Option<LogPosition>>,
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
@@ -169,6 +171,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         is_loss_accepted: Marker::AcceptedLoss.is_present(directory)?,
         empty_member_terms: BTreeMap::new(),
         lost_positions: BTreeMap::new(),
+        member_logs: BTreeMap::new(),
         started_at: Instant::now(),
         answered_urls: BTreeSet::new(),
         member_seeds: BTreeMap::new(),
@@ -498,18 +501,22 @@ impl RejoinCoordinator<'_> {
             || self.is_awaiting_seeds()
     }
 
-    /// Returns the voters that have lost their logs, or entries beyond the newest log, if they are a
-    /// majority, and so may have held every copy of a committed entry. [`Self::lacks_source`] covers a
-    /// sole voter.
+    /// Returns the voters that have lost their logs, or entries beyond every voter's log, if they are
+    /// a majority, and so may have held every copy of a committed entry. [`Self::lacks_source`] covers
+    /// a sole voter.
     fn find_emptied_majority(&self) -> Option<Vec<ReplicaId>> {
         let is_after_founding = |entry: Option<LogPosition>| entry.is_some_and(|e| e.index > 0);
         let newest = self.newest.as_ref();
         let newest = newest.filter(|newest| is_after_founding(newest.report.last_log))?;
+        // A learner's log bounds no fence, so the next leader may lack its entries.
+        let voters = newest.report.voters.iter();
+        let voter_logs = voters.filter_map(|voter| *self.member_logs.get(voter)?);
+        let newest_voter_log = voter_logs.max();
         // The voters that have elected the first leader have a term before they have an entry.
         let is_emptied = |voter: &ReplicaId| {
             let term = self.empty_member_terms.get(voter);
             term.is_some_and(|&term| term == 0 || is_after_founding(self.missing.committed))
-                || self.lost_positions.get(voter).copied().flatten() > newest.report.last_log
+                || self.lost_positions.get(voter).copied().flatten() > newest_voter_log
         };
         let voter_sets = newest.membership.membership().get_joint_config();
         voter_sets.iter().find_map(|voters| {
@@ -612,6 +619,7 @@ impl RejoinCoordinator<'_> {
                 false => self.empty_member_terms.remove(replica),
             };
             self.lost_positions.insert(*replica, lost_position);
+            self.member_logs.insert(*replica, node.report.last_log);
             self.record_reports
                 .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();

@@ -7,7 +7,7 @@ use tidegate_core::{ErrorCode, Result};
 use tidegate_log::LogFaults;
 
 use crate::harness::*;
-use crate::lost_logs::withhold_entries;
+use crate::lost_logs::{EMPTIED_MAJORITY_TEXT, start_with_saved_majority, withhold_entries};
 use crate::membership::list_replicas;
 use crate::outages::{DIVERGED_TEXT, is_log_forked, proceed_without};
 
@@ -250,4 +250,27 @@ async fn a_rebooted_sole_voter_does_not_wait_for_an_entry_that_only_its_learner_
     voter.start();
     voter.upsert("late").await;
     wait_until("the write", || learner.has_row("late")).await;
+}
+
+#[tokio::test]
+async fn a_majority_waits_for_lost_entries_that_only_a_learner_has() {
+    let mut cluster = start_with_saved_majority().await;
+    cluster.add_node(3).await.start();
+    let nodes = &cluster.nodes;
+    let [writer, lagging, learner] = [0, 2, 3].map(|index| &nodes[index]);
+    let log = writer.get_log();
+    interrupt_change(writer, learner, || log.replace_member(1, learner.get_url())).await;
+    drop(log);
+    wait_until("the learner's entry", || lagging.has_row("early")).await;
+    lagging.stop();
+    writer.upsert("a").await;
+    wait_until("the write", || learner.has_row("a")).await;
+    nodes.iter().for_each(Node::stop);
+    nodes[..2].iter().for_each(Node::roll_back_directory);
+    nodes.iter().rev().for_each(Node::start);
+    for voter in &nodes[..3] {
+        voter.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+    }
+    writer.stop();
+    assert_recovery_is_refused(lagging).await;
 }
