@@ -15,7 +15,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
@@ -28,8 +28,9 @@ use crate::verification::write_marker;
 use crate::{Row, Slot, Store, TableView, request_restart};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A batch or a checkpoint that keeps the applied timestamp for this long waits for the damaged row.
-const WRITER_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A batch or a checkpoint that keeps the applied timestamp for this many attempts waits for the
+/// damaged row. Elapsed time would also count a pause of the process.
+const MAX_STALLED_ATTEMPT_COUNT: u32 = 20;
 
 /// The stores of this process. A reader knows only the address of what it reads.
 static STORES: Mutex<Vec<Weak<Store>>> = Mutex::new(Vec::new());
@@ -82,12 +83,12 @@ fn list_stores() -> Vec<Arc<Store>> {
     STORES.lock().iter().filter_map(Weak::upgrade).collect()
 }
 
-/// Starts the repair of the damaged `mapped_bytes`, without waiting for it.
-pub(crate) fn report_damage(mapped_bytes: &[u8]) {
+/// Starts the repair of the damaged field at the mapped `address`, without waiting for it.
+pub(crate) fn report_damage(address: usize) {
     for store in list_stores() {
         if let Some((_, sender)) = store.repair.get() {
             // If the queue is full, a later read reports the address again.
-            let _ = sender.try_send(mapped_bytes.as_ptr().addr());
+            let _ = sender.try_send(address);
         }
     }
 }
@@ -107,13 +108,27 @@ pub(crate) fn recover_bytes(mapped_bytes: &[u8], checksum: u32) -> Vec<u8> {
     }
     for store in list_stores()
         .iter()
-        .filter(|store| store.has_file_at(address))
+        .filter(|store| store.has_file_at(address) && !store.storage.is_checkpoint_thread())
     {
         if let Err(error) = store.wait_for_checkpoint(store.get_applied_timestamp()) {
             tracing::warn!(%error, "the next start may read the damaged row again");
         }
     }
     request_restart("a row checkpoint file is damaged at a deleted row")
+}
+
+impl TableView<'_> {
+    /// Starts the repair of each damaged field of the visible `slot`. Returns whether it has one.
+    pub(crate) fn report_damaged_fields(self, slot: Slot) -> bool {
+        let row = self.get_row(slot).expect("the slot is visible");
+        let addresses = self.slots.list_mapped_addresses(slot, &row);
+        let fields = addresses
+            .into_iter()
+            .zip(self.slots.read_fields(slot, &row));
+        let damaged_addresses =
+            fields.filter_map(|(address, content)| address.filter(|_| content.is_err()));
+        damaged_addresses.map(report_damage).count() > 0
+    }
 }
 
 impl Store {
@@ -140,16 +155,21 @@ impl Store {
     /// Returns once no live row has a damaged field at the mapped `address`.
     fn wait_for_repair(&self, address: usize) {
         let mut waiter = None;
-        let mut stall_start = (self.get_applied_timestamp(), Instant::now());
+        let (mut stalled_timestamp, mut stalled_attempt_count) = (self.get_applied_timestamp(), 0);
         while let Err(error) = self.repair_address(address) {
             let applied = self.get_applied_timestamp();
-            let is_writing = self.running_batches.is_active() || self.storage.is_locked();
-            if error.kind() != io::ErrorKind::NotFound || !is_writing || applied != stall_start.0 {
-                stall_start = (applied, Instant::now());
+            let is_writing =
+                self.running_batches.is_active() || self.storage.is_checkpoint_thread();
+            if error.kind() != io::ErrorKind::NotFound
+                || !is_writing
+                || applied != stalled_timestamp
+            {
+                (stalled_timestamp, stalled_attempt_count) = (applied, 0);
             }
+            stalled_attempt_count += 1;
             match error.kind() {
                 io::ErrorKind::NotConnected => {}
-                io::ErrorKind::NotFound if stall_start.1.elapsed() < WRITER_STALL_TIMEOUT => {}
+                io::ErrorKind::NotFound if stalled_attempt_count <= MAX_STALLED_ATTEMPT_COUNT => {}
                 io::ErrorKind::Interrupted => {
                     request_restart(format!("a row checkpoint file is damaged: {error}"))
                 }

@@ -216,6 +216,8 @@ impl Storage {
 /// The state that the writer shares with the checkpoint thread.
 struct Shared {
     storage: Mutex<Storage>,
+    /// The id of the checkpoint thread.
+    thread_id: std::thread::ThreadId,
     /// See [`SavedState::redirected_tables`].
     redirected_tables: Mutex<Vec<CollectionId>>,
     /// See [`SavedState::repaired_slots`].
@@ -363,6 +365,7 @@ impl Checkpointer {
             path: path.to_owned(),
             options,
             shared: Arc::new(Shared {
+                thread_id: thread.thread().id(),
                 stored_sizes: ArcSwap::from_pointee(StoredSizes::measure(&saved_state)),
                 is_requested: AtomicBool::new(saved_state.is_compaction_pending),
                 scarce_disk_bytes: Mutex::new(None),

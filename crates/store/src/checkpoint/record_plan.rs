@@ -80,7 +80,8 @@ impl<'a> RecordPlan<'a> {
     }
 
     /// Moves records from `end_page` on to free space below it, until the plan has `max_bytes`.
-    /// Returns their slots, whose entries must be written again.
+    /// Returns their slots, whose entries must be written again. A damaged row is skipped, because a
+    /// checkpoint that waits for its repair can block the write that deletes it.
     pub fn add_moves(
         &mut self,
         (table, saved): (TableView<'a>, &SavedTable),
@@ -95,7 +96,11 @@ impl<'a> RecordPlan<'a> {
         while self.size_bytes < max_bytes
             && let Some((slot, kind, old)) = candidates.next()
         {
-            if let Some(extent) = files.allocator.allocate_below(old.get_class(), end_page) {
+            let (allocator, class) = (&mut files.allocator, old.get_class());
+            if allocator.find_page_below(class, end_page).is_some()
+                && !table.report_damaged_fields(slot)
+                && let Some(extent) = allocator.allocate_below(class, end_page)
+            {
                 self.add_move((table, saved), slot, kind, extent);
                 slots.push(slot);
             }

@@ -8,9 +8,9 @@ use super::StorageHandle;
 use crate::Slot;
 
 impl StorageHandle {
-    /// Returns whether a checkpoint or a purge is using the files.
-    pub fn is_locked(&self) -> bool {
-        (self.0.upgrade()).is_some_and(|shared| shared.storage.is_locked())
+    /// Returns whether the calling thread is the one that writes the checkpoints.
+    pub fn is_checkpoint_thread(&self) -> bool {
+        (self.0.upgrade()).is_some_and(|shared| shared.thread_id == std::thread::current().id())
     }
 
     /// Requests a checkpoint that replaces the damaged copy of the row in `slot`.

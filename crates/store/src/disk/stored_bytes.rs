@@ -103,7 +103,7 @@ fn visit_for_request<T>(mapped: &[u8], checksum: u32, visit: impl FnOnce(&[u8]) 
                 return visit(mapped);
             }
             handle_damage(mapped);
-            report_damage(mapped);
+            report_damage(mapped.as_ptr().addr());
             fail_read(DamagedRow);
             visit_aligned_copy(&vec![0; mapped.len()], visit)
         })

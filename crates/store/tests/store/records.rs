@@ -85,6 +85,17 @@ pub fn list_paths(directory: &Path, extension: &str) -> Vec<PathBuf> {
         .collect()
 }
 
+/// Flips a bit of the first occurrence of `text` in the record files.
+pub fn damage_text(directory: &Path, text: &str) {
+    let find_text = |path: PathBuf| {
+        let offset = memchr::memmem::find(&fs::read(&path).unwrap(), text.as_bytes())?;
+        Some((path, offset as u64))
+    };
+    let mut paths = list_paths(directory, "records").into_iter();
+    let (path, offset) = paths.find_map(find_text).unwrap();
+    flip_bit(&path, offset);
+}
+
 fn measure_files(directory: &Path, extension: &str) -> u64 {
     let paths = list_paths(directory, extension);
     paths
@@ -242,6 +253,30 @@ fn scattered_deletes_shrink_the_files_without_disturbing_a_reader() {
         assert_eq!(store.pin_latest().compute_digest(), expected.0);
         check_restart(directory.path(), writer);
     }
+}
+
+#[test]
+fn shrinking_the_files_skips_a_damaged_record_until_its_row_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let (store, mut writer) = create_notes(directory, ClusterVersion::V4, 1000, LAYOUTS[4]);
+    let full_bytes = measure_files(directory, "records");
+    damage_text(directory, "<001-0999>");
+    delete_notes(&mut writer, (0..1000).filter(|id| id % 5 != 4));
+    for _ in 0..2 {
+        writer.apply_tick(START);
+        writer.write_checkpoint(Vec::new()).unwrap();
+    }
+    write_due_checkpoints(&mut writer);
+    assert!(!directory.join("damaged").exists());
+    store.verify_records().unwrap_err();
+
+    delete_notes(&mut writer, (900..1000).filter(|id| id % 5 == 4));
+    writer.write_checkpoint(Vec::new()).unwrap();
+    write_due_checkpoints(&mut writer);
+    assert!(measure_files(directory, "records") < full_bytes / 4);
+    store.verify_records().unwrap();
+    check_restart(directory, writer);
 }
 
 #[test]

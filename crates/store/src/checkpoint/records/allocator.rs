@@ -144,6 +144,12 @@ impl Allocator {
 
     /// Returns an unused extent of `class` that starts below `end_page`, if the files have one.
     pub fn allocate_below(&mut self, class: SizeClass, end_page: u32) -> Option<Extent> {
+        let page = self.find_page_below(class, end_page)?;
+        Some(self.allocate_at(class, page))
+    }
+
+    /// Returns the page that [`allocate_below`](Self::allocate_below) would use.
+    pub fn find_page_below(&mut self, class: SizeClass, end_page: u32) -> Option<u32> {
         let is_below = |&page: &u32| page < end_page;
         let page = match class {
             SizeClass::Pages(page_count) => self.find_free_run(page_count),
@@ -152,7 +158,7 @@ impl Allocator {
                 .or_else(|| self.reusable_pages[cell_count].min().filter(is_below))
                 .or_else(|| self.free_pages.min()),
         };
-        Some(self.allocate_at(class, page.filter(is_below)?))
+        page.filter(is_below)
     }
 
     fn find_free_run(&mut self, page_count: usize) -> Option<u32> {
