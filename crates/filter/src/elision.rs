@@ -59,7 +59,17 @@ fn write_elided_text(json: &str, elided: &mut String) -> bool {
 
 /// Replaces each hash in `elided` with the long string of `json` that has it. Returns `None` if
 /// there is none. Hashes can collide, so the caller must verify the result.
-pub fn restore_long_strings(mut elided: &str, json: &str) -> Option<String> {
+pub fn restore_long_strings(elided: &str, json: &str) -> Option<String> {
+    restore_with_fallback(elided, json, None)
+}
+
+/// Like [`restore_long_strings`], but the JSON text `fallback` replaces a hash that has no string.
+/// `json` may be damaged.
+pub fn restore_with_fallback(
+    mut elided: &str,
+    json: &str,
+    fallback: Option<&str>,
+) -> Option<String> {
     let (mut strings, mut restored) = (HashMap::new(), String::new());
     visit_long_strings(json, |range, hash| _ = strings.insert(hash, &json[range]));
     while let Some(start) = elided.find(['"', HASH_PREFIX]) {
@@ -67,7 +77,7 @@ pub fn restore_long_strings(mut elided: &str, json: &str) -> Option<String> {
         let (text, end) = if elided[start..].starts_with(HASH_PREFIX) {
             let end = start + HASH_TEXT_BYTES;
             let hash = u32::from_str_radix(elided.get(start + 1..end)?, 16).ok()?;
-            (*strings.get(&hash)?, end)
+            (strings.get(&hash).copied().or(fallback)?, end)
         } else {
             let (_, end, _) = find_next_string(elided, start)?;
             (&elided[start..end], end)

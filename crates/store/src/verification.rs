@@ -11,11 +11,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::{fs, io};
 
 use tidegate_core::CollectionId;
 use tidegate_core::command::Upsert;
 use tidegate_core::validation::quote;
+use tidegate_filter::elision::{MAX_SHORT_STRING_BYTES, elide_long_strings, restore_with_fallback};
 
 use crate::file::{create_corruption_error, sync_directory};
 use crate::parallel::map_in_parallel;
@@ -50,7 +52,24 @@ pub(crate) fn remove_marker(directory: &Path) -> io::Result<()> {
     fs::remove_file(directory.join(MARKER_FILE_NAME))
 }
 
+/// Returns the JSON text that replaces a lost string. It is long, so that the elided attributes show
+/// whether a filter tests it.
+fn create_placeholder_string() -> String {
+    format!("\"{}\"", "?".repeat(MAX_SHORT_STRING_BYTES + 1))
+}
+
 impl Row<'_> {
+    /// Returns whether a placeholder has replaced one of the row's long strings. It reads no file.
+    pub(crate) fn has_placeholder_string(&self) -> bool {
+        static ELIDED_PLACEHOLDER: LazyLock<String> = LazyLock::new(|| {
+            let mut elided = String::new();
+            elide_long_strings(&create_placeholder_string(), &mut elided);
+            elided
+        });
+        self.attributes.has_long_strings()
+            && self.attributes.get_elided().contains(&*ELIDED_PLACEHOLDER)
+    }
+
     /// Returns whether the row was written with its id and these `fields`, its vector and attributes.
     pub(crate) fn has_content(&self, [vector, attributes]: [&[u8]; 2]) -> bool {
         str::from_utf8(attributes).is_ok_and(|attributes| {
@@ -92,7 +111,7 @@ impl TableView<'_> {
         io::Error::new(io::ErrorKind::InvalidData, message)
     }
 
-    /// Returns the intact fields of `slot`, and a placeholder for a damaged one.
+    /// Returns the intact fields of `slot`, and a placeholder for a damaged vector or long string.
     fn create_replacement(self, slot: Slot) -> VersionContent {
         /// A small positive component in float16 and in float32, so the vector suits every metric.
         const PLACEHOLDER_BYTE: u8 = 0x3c;
@@ -101,12 +120,26 @@ impl TableView<'_> {
         let attributes = attributes
             .ok()
             .and_then(|bytes| String::from_utf8(bytes.into_owned()).ok());
+        let restore_attributes = || {
+            let damaged = self
+                .slots
+                .read_unverified_attributes(slot, &row)
+                .unwrap_or_default();
+            let (elided, placeholder) = (row.attributes.get_elided(), create_placeholder_string());
+            restore_with_fallback(
+                elided,
+                &String::from_utf8_lossy(&damaged),
+                Some(&placeholder),
+            )
+        };
         (
             vector.map_or_else(
                 |_| vec![PLACEHOLDER_BYTE; row.vector.get_size_bytes()],
                 Vec::from,
             ),
-            attributes.unwrap_or_else(|| "{}".into()),
+            attributes
+                .or_else(restore_attributes)
+                .unwrap_or_else(|| "{}".into()),
         )
     }
 }

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod keys;
+mod placeholders;
 mod resolved;
 mod restore;
 mod staged;
@@ -82,6 +83,7 @@ pub(crate) struct State {
     changed_tables: Vec<usize>,
     reclamations: TableSchedule,
     effects: BatchEffects,
+    placeholders: placeholders::Placeholders,
     prepared_writes: staged::PreparedWrites,
     /// Empty, except while a staged write commits.
     preparation: Preparation,
@@ -337,6 +339,9 @@ impl State {
                 progress: StagingProgress::RowsTooLarge,
                 ..CommandOutcome::new(self.timestamp, None)
             });
+        }
+        if self.is_divergent {
+            self.report_uncertain_write(command);
         }
         let mut deleted_count = None;
         match self.plan(command)? {

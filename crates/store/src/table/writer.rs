@@ -154,6 +154,13 @@ impl TableWriter {
         self.slots.get_row(slot).filter(|_| self.is_live(slot))
     }
 
+    /// Returns the live rows, in slot order.
+    pub fn iter_live_rows(&self) -> impl Iterator<Item = Row<'_>> {
+        (0..self.shared.slots.get_slot_count())
+            .filter(|&slot| self.is_live(slot))
+            .filter_map(|slot| self.slots.get_row(slot))
+    }
+
     /// Inserts or replaces a row. Its id must not have changed at `timestamp` already.
     #[inline]
     pub fn upsert(&mut self, row: Upsert<'_>, timestamp: Timestamp) {

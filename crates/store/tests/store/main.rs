@@ -12,6 +12,7 @@ mod difference;
 mod file_systems;
 mod float16;
 mod model;
+mod placeholders;
 mod purge;
 mod record_erasure;
 mod records;

@@ -41,7 +41,7 @@ impl Slots {
             if let Some(bytes) = unsafe { field.get_bytes() }.get_heap_bytes() {
                 return Ok(Cow::Borrowed(bytes));
             }
-            if let Some(bytes) = self.read_from_file(field)? {
+            if let Some(bytes) = self.read_from_file(field, true)? {
                 return Ok(Cow::Owned(bytes));
             }
         };
@@ -52,8 +52,18 @@ impl Slots {
         ]
     }
 
-    /// Returns the verified content of `field`, or `None` if it is on the heap.
-    fn read_from_file(&self, field: &ExternalField) -> io::Result<Option<Vec<u8>>> {
+    /// Returns what the file has for the attributes of `row`, which is in `slot`, even if it is damaged.
+    pub fn read_unverified_attributes(&self, slot: Slot, row: &Row<'_>) -> Option<Vec<u8>> {
+        let [_, attributes] = self.memory.list_fields(slot.0, row.attributes.long);
+        self.read_from_file(attributes?, false).ok()?
+    }
+
+    /// Returns the content of `field`, or `None` if it is on the heap.
+    fn read_from_file(
+        &self,
+        field: &ExternalField,
+        should_verify: bool,
+    ) -> io::Result<Option<Vec<u8>>> {
         let exclusion = self.redirection_lock.lock();
         let location = find_mapped_address(field)
             .and_then(|address| self.external.lock().files.locate(address));
@@ -65,7 +75,7 @@ impl Slots {
         file.get_file()
             .read_exact_at(&mut bytes, offset as u64)
             .map_err(|error| describe_read_error(path, error))?;
-        if compute_checksum(&bytes) != field.get_checksum() {
+        if should_verify && compute_checksum(&bytes) != field.get_checksum() {
             let cause = format!("the record at offset {offset} has a wrong checksum");
             return Err(create_corruption_error(path, cause));
         }
