@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
 use tidegate_store::{Store, StoreOptions};
+use uuid::Uuid;
 
 use crate::fixture::*;
 
@@ -270,6 +271,39 @@ async fn a_single_node_refuses_writes_that_need_damaged_rows_and_recovers_after_
         .call_until_success(Method::POST, "/search", search)
         .await?;
     assert_eq!(get_array(&response, "hits").len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_refusal_of_a_write_that_needs_a_damaged_row_has_a_token_and_is_final() -> Result<()> {
+    let mut fixture = create_damaged_single_node().await?;
+    let client = fixture.clients[0].clone();
+    fixture.cluster.nodes[0].restart()?;
+    wait_for_log(&fixture, "delete or overwrite the row").await?;
+    let mut writes = [
+        json!({"updates": [{"id": "30", "attributes": {"label": 1}}]}),
+        json!({"delete_filter": {"text": {"$match": "note"}}}),
+    ];
+    let check_refusal = async |write: &Value| {
+        let reply = client.call_until_final(Method::POST, "/write", write.clone());
+        let Reply::Error(error) = reply.await? else {
+            bail!("{write} has succeeded");
+        };
+        assert_eq!(error["code"], "FAILED_PRECONDITION", "{error}");
+        assert!(error["token"].is_string(), "{error}");
+        Ok(())
+    };
+    for write in &mut writes {
+        write["request_id"] = Uuid::now_v7().to_string().into();
+        check_refusal(write).await?;
+    }
+    let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
+    client.write(json!({"deletes": ids})).await?;
+    wait_for_log(&fixture, "restarting the process").await?;
+    client.write(build_overwrites()).await?;
+    for write in &writes {
+        check_refusal(write).await?;
+    }
     Ok(())
 }
 

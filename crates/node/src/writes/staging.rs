@@ -74,8 +74,10 @@ impl LogNode {
                 };
                 updated_bytes =
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
-                if !(changes.base.updates.is_empty() && changes.conditional_deletes.is_empty()) {
-                    self.verify_changed_rows(snapshot, write).await?;
+                if !(changes.base.updates.is_empty() && changes.conditional_deletes.is_empty())
+                    && let Err(error) = self.verify_changed_rows(snapshot, write).await
+                {
+                    return self.commit_refusal(write, error).await;
                 }
                 let max_row_bytes = compute_row_limit(&changes, updated_bytes);
                 Operation::from_changes(changes, cost, max_row_bytes)
@@ -128,6 +130,20 @@ impl LogNode {
         };
         let result = tokio::task::spawn_blocking(verify_rows).await;
         result.map_err(|_| Error::unavailable("the write was not applied: the node is stopping"))?
+    }
+
+    /// Fails `write`, which has not been proposed, with `cause`. A `FAILED_PRECONDITION` goes through
+    /// the log, so that it has a token and holds for every copy of the write.
+    async fn commit_refusal(&self, write: &PreparedWrite, cause: Error) -> Result<CommandOutcome> {
+        if cause.code != ErrorCode::FailedPrecondition {
+            return Err(cause);
+        }
+        self.fetch_first_result(write).await.map_err(|mut error| {
+            if error.code == cause.code {
+                error.message = cause.message;
+            }
+            error
+        })
     }
 
     /// Committed rows are stored and indexed ahead of reads. So a bulk write waits until half the rate
@@ -232,13 +248,17 @@ impl LogNode {
         if preparation.is_err() && self.is_repeat(write) {
             return self.fetch_first_result(write).await.map(Some);
         }
-        let part_count = preparation.map_err(|error| match error.code {
+        let preparation = preparation.map_err(|error| match error.code {
             // Only the commit changes rows, and it has not been sent.
             ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(
                 "the write was not applied: its preparation exceeded timeout_ms or lost the leader",
             ),
             _ => error,
-        })?;
+        });
+        let part_count = match preparation {
+            Ok(part_count) => part_count,
+            Err(error) => return self.commit_refusal(write, error).await.map(Some),
+        };
         let Some(part_count) = part_count else {
             return Ok(None);
         };
