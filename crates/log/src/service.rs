@@ -71,6 +71,11 @@ pub(crate) async fn handle_request(
     let content = Content::from_request(&request);
     let check_source = || content.map_or(Ok(()), |content| content.check_source(context));
     check_source()?;
+    // The consensus starts after the replay of the log, which can wait for a row of the sender.
+    if let Request::Difference(DifferenceRequest::FetchLiveVersion(version)) = request {
+        let response = transfer::serve_live_version(context, version).await?;
+        return check_source().map(|()| Response::Difference(response));
+    }
     let consensus = context
         .consensus
         .load_full()

@@ -337,6 +337,40 @@ async fn a_replica_repairs_the_records_that_the_replay_of_its_log_needs() -> Res
 }
 
 #[tokio::test]
+async fn replicas_that_replay_their_logs_repair_the_records_of_each_other() -> Result<()> {
+    let mut fixture = start_with_notes().await?;
+    let clients = fixture.clients.clone();
+    for (index, client) in clients.iter().enumerate() {
+        fetch_local_rows(client).await?;
+        fixture.cluster.nodes[index].terminate().await?;
+        fixture.recover().await?;
+    }
+    clients[0].write(build_updates()).await?;
+    let expected = fetch_local_rows(&clients[0]).await?;
+    // A node stores the commit of the updates together with a later entry.
+    clients[0].delete_rows([1000]).await?;
+    for client in &clients {
+        fetch_local_rows(client).await?;
+    }
+    for node in &mut fixture.cluster.nodes {
+        node.kill().await?;
+    }
+    for (index, node) in fixture.cluster.nodes.iter_mut().enumerate() {
+        let path = find_record_file(&node.description.data_dir.join("rows"))?;
+        let (mut content, text) = (fs::read(&path)?, format!("note {} ", 30 + index));
+        let mut windows = content.windows(text.len());
+        let offset = windows.position(|window| window == text.as_bytes());
+        content[offset.context("no record has the text")?] ^= 1;
+        fs::write(path, content)?;
+        node.restart()?;
+    }
+    for client in &clients {
+        assert_eq!(fetch_local_rows(client).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_single_node_whose_log_needs_a_damaged_record_has_a_load_mismatch() -> Result<()> {
     let mut fixture = replay_updates_of_damaged_rows(1).await?;
     let client = fixture.clients[0].clone();

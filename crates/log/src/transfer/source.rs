@@ -140,9 +140,7 @@ pub(crate) async fn serve_request(
             DifferenceResponse::Page(page.await.map_err(create_failure)?)
         }
         DifferenceRequest::FetchLiveVersion(version) => {
-            let snapshot = context.store.pin_latest();
-            let rows = run_ingest(move || Ok(read_live_version(&snapshot, version)));
-            DifferenceResponse::Bytes(rows.await.map_err(create_failure)??.into())
+            serve_live_version(context, version).await?
         }
         DifferenceRequest::FetchVersions { lease, versions } => {
             // The receiver verifies each version against its id, so these rows may even be wrong.
@@ -154,6 +152,18 @@ pub(crate) async fn serve_request(
             DifferenceResponse::Bytes(rows.await.map_err(create_failure)?.into())
         }
     })
+}
+
+/// Answers [`DifferenceRequest::FetchLiveVersion`], which needs only the store.
+pub(crate) async fn serve_live_version(
+    context: &Context,
+    version: VersionId,
+) -> Result<DifferenceResponse, Error> {
+    let snapshot = context.store.pin_latest();
+    let rows = run_ingest(move || Ok(read_live_version(&snapshot, version)));
+    Ok(DifferenceResponse::Bytes(
+        rows.await.map_err(create_failure)??.into(),
+    ))
 }
 
 async fn open_lease(
