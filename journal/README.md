@@ -182,10 +182,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
+- [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
-- [A long filter that every row matches passes the guard of deletes](bugs/long-tautology-deletes-all-rows.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
@@ -223,6 +223,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Searches missed a new row near the mean of all rows](bugs/central-row-missed-after-write.md)
 - [A revived membership that makes its own change is not stopped](bugs/changed-fork-is-never-stopped.md)
 - [After the queries change at equal distances, searches miss rare outliers](bugs/changed-queries-miss-rare-outliers.md)
+- [A checkpoint that met a damaged record stopped a single node](bugs/checkpoint-waits-for-damaged-row.md)
 - [8: a running client moved to another cluster at one of its seed addresses](bugs/client-mixes-two-clusters.md)
 - [66: a clock jump removed the session's fresh note from its token](bugs/clock-jump-drops-own-rows.md)
 - [An abandoned epoch from a fast clock stopped the healthy majority](bugs/clock-reset-reverses-recovery-epochs.md)
@@ -273,6 +274,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A replica with a load mismatch never finishes a state transfer](bugs/damaged-file-blocks-state-transfer.md)
 - [A member refused to start if its member history was damaged with its log](bugs/damaged-history-blocks-refill.md)
 - [One damaged record stops a single node for good](bugs/damaged-record-stops-single-node.md)
+- [The refusal of a write that needs a damaged row had no token, and was not final](bugs/damaged-row-refusal-not-final.md)
 - [Python dropped dataclass fields outside `__dict__`](bugs/dataclass-fields-dropped.md)
 - [The private fields of a dataclass were stored](bugs/dataclass-private-fields-stored.md)
 - [108: a NumPy timestamp killed the client's process](bugs/datetime64-aborts-process.md)
@@ -281,6 +283,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [34: one `delete_filter` with `$ne` stopped all writes for 4.5 s](bugs/delete-filter-stalls-cluster.md)
 - [One delete with many $in lists stalls the cluster for seconds](bugs/delete-filter-with-lists-stalls-cluster.md)
 - [Names of deleted attributes keep new ones unindexed](bugs/deleted-attribute-names-block-indexing.md)
+- [A layout that was deleted as unused could become active](bugs/deleted-layout-becomes-active.md)
 - [Deleting the long rows of a collection freed no disk space](bugs/deleted-long-rows-keep-disk.md)
 - [The recovered log of a deposed leader made the tokens of lost writes valid](bugs/deposed-leader-log-validates-lost-tokens.md)
 - [A purge times out on a leader that is deposed during it](bugs/deposed-leader-never-purges-log.md)
@@ -354,6 +357,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On a graph under `l2`, searches missed the shortest rows](bugs/graph-short-rows-lose-edges.md)
 - [Plain searches with `k` 5 overloaded a graph](bugs/graph-small-k-overloads.md)
 - [On a graph, rare queries between two topics missed the recall](bugs/graph-two-topic-recall.md)
+- [Grouped searches with small responses abort their coordinator](bugs/grouped-searches-abort-coordinator.md)
 - [127: a single node whose address had changed could not grow](bugs/growth-after-address-change.md)
 - [Three founders of six voters revived their membership](bugs/half-of-voters-revive-membership.md)
 - [A starting node answers nothing until its rows have loaded](bugs/healthz-silent-while-rows-load.md)
@@ -365,6 +369,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A node with TLS sent its derived admin key to an `http://` seed](bugs/http-seed-exposes-admin-key.md)
 - [A sharded hybrid search fails beside a change of `text_attributes`](bugs/hybrid-search-fails-beside-new-text-attributes.md)
 - [33: behind a firewall that drops idle flows, each failover stopped writes for 60 s](bugs/idle-flows-delay-failover.md)
+- [`import` could not overwrite a row whose record is damaged](bugs/import-cannot-overwrite-damaged-row.md)
 - [Rows committed after `import` had exited](bugs/import-commits-after-failure.md)
 - [An import fails if its link suddenly slows](bugs/import-fails-after-link-slows.md)
 - [An import from a named pipe hung](bugs/import-named-pipe-hangs.md)
@@ -379,6 +384,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An index node ignores nested paths just after an upgrade](bugs/index-node-ignores-nested-paths-after-upgrade.md)
 - [37: after all log nodes were replaced, an index node dialed the old ones](bugs/index-node-keeps-replaced-members.md)
 - [131: an index node refused a valid JSON write](bugs/index-node-refuses-valid-json-write.md)
+- [An index node repeated an overtaken write until its timeout](bugs/index-node-repeats-overtaken-write.md)
+- [After an index node crashed and returned to 0.3.0, no purge removed the files of 0.4.0](bugs/index-node-rollback-keeps-deleted-attributes.md)
 - [A single node whose seeds name an index node does not restart](bugs/index-node-seed-blocks-single-node.md)
 - [The manual said that no start reads the long vectors](bugs/index-node-start-reads-all-vectors.md)
 - [An index node stayed in an abandoned epoch with a higher number](bugs/index-node-stays-in-abandoned-epoch.md)
@@ -434,6 +441,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Replacing the leader stops writes for as long as one follower lags](bugs/leader-replacement-stalls-writes.md)
 - [A leader whose entries did not arrive kept leading](bugs/leader-that-cannot-replicate-keeps-leading.md)
 - [After a reboot, a single node waited for an entry that only its learner had](bugs/learner-blocks-sole-voter-after-reboot.md)
+- [A learner's log hid the loss on a majority](bugs/learner-hides-shortened-majority.md)
 - [`proceed-without` lost a write that a running learner had](bugs/learner-makes-returning-member-drop-write.md)
 - [An increment by a key with fewer collections dropped the others from its chain](bugs/limited-key-increment-drops-collections.md)
 - [A load mismatch hides a dispute, and a wrong row replaces the intact copies](bugs/load-mismatch-hides-dispute.md)
@@ -448,8 +456,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A grouped search was refused if its groups had long values](bugs/long-group-values-fail-search.md)
 - [56: `member add` failed if the new node's installation took over 15 s](bugs/long-installation-fails-member-add.md)
 - [A single search of over 6 s loses its watermark between its rounds](bugs/long-search-loses-watermark.md)
+- [A long filter that every row matches passes the guard of deletes](bugs/long-tautology-deletes-all-rows.md)
 - [120: a write with a long timeout got `REQUEST_EXPIRED` after a 130 s outage](bugs/long-write-expires-in-outage.md)
 - [A Python write that was never sent expired in a long partition](bugs/long-write-expires-in-partition.md)
+- [A majority that had lost `log/` recovered without its writes](bugs/lost-log-directories-hide-lost-writes.md)
+- [A request for the lost position blocked a cluster of mixed builds](bugs/lost-position-request-blocks-mixed-cluster.md)
 - [After the loss of the oldest zone, every member command is refused](bugs/lost-zone-blocks-member-commands.md)
 - [`$match` missed array elements in a filter with many conditions](bugs/match-skips-array-elements.md)
 - [A lagging member fetched the state of a fork](bugs/member-catches-up-from-fork.md)
@@ -502,6 +513,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [TypeScript types generated from the OpenAPI document refused filters and attributes](bugs/openapi-types-refuse-filters.md)
 - [34: negated conditions over optional attributes delayed other collections' searches](bugs/optional-attributes-block-reads.md)
 - [Four clients with batches failed single searches on nodes with their own cores](bugs/ordinary-batches-fail-sharded-searches.md)
+- [A batch that could never fit its coordinator's memory got `OVERLOADED`](bugs/oversized-batch-is-overloaded-forever.md)
 - [A restore that did not fit the index nodes stopped all searches](bugs/oversized-restore-stops-searches.md)
 - [A write that is too large for the index nodes timed out without naming the accepted size](bugs/oversized-write-reports-unknown-outcome.md)
 - [`--overwrite` kept a file's mode, but not its owner or group](bugs/overwrite-changes-file-group.md)
@@ -540,6 +552,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
 - [A pipelined write behind a running request still restores a deleted row](bugs/pipelined-write-behind-running-request.md)
 - [After one pause, a node keeps refusing the writes of a pipelining connection](bugs/pipelined-writes-refused-after-pause.md)
+- [The replay over a placeholder silently undid confirmed writes of other rows](bugs/placeholder-replay-drops-confirmed-write.md)
 - [77: filtered recall on 2-dimension points was 0.94](bugs/planar-region-filter-recall.md)
 - [Six mismatches with the contracts of Linux and of libraries](bugs/platform-contract-mismatches.md)
 - [`attributes=frame.to_struct()` cut Polars times to microseconds](bugs/polars-attribute-rows-lose-nanoseconds.md)
@@ -602,6 +615,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The log of a deposed leader of 0.2.0 made the tokens of lost writes valid](bugs/released-leader-validates-lost-tokens.md)
 - [32: `member remove` counted a replica without space as up](bugs/remove-counts-exhausted-replica.md)
 - [`member remove` dropped the last intact voter beside a dead one](bugs/remove-last-intact-voter.md)
+- [`shards remove-node --wait` succeeded while the node served a shard's only copy](bugs/remove-node-wait-succeeds-while-node-has-copies.md)
 - [A removed leader kept committing writes](bugs/removed-leader-counts-acknowledgements.md)
 - [A removed index node took copies again after a pause](bugs/removed-node-rejoins-after-pause.md)
 - [A removed node reported "catching up"](bugs/removed-node-reports-catching-up.md)
@@ -619,6 +633,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The documented benchmark of the interfaces panicked](bugs/replay-example-panics.md)
 - [A node never starts if its log has an update of a damaged record](bugs/replay-waits-for-members.md)
 - [A replayed shard map made index nodes delete their copies](bugs/replayed-map-deletes-copies.md)
+- [Replicas that replayed their logs did not repair each other's records](bugs/replaying-replicas-wait-for-each-other.md)
 - [A node's own reserve raised a disk alarm that stayed](bugs/reserve-raises-lasting-disk-alarm.md)
 - [A restart during a rebuild to another kind built the new index twice](bugs/restart-builds-new-kind-twice.md)
 - [128: a restart silently cancelled a `rebuild`](bugs/restart-cancels-rebuild.md)
@@ -673,6 +688,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [38: a sharded `cluster up` deadlocked once its index nodes were marked down](bugs/sharded-cluster-up-restart-hangs.md)
 - [Shards returned the wrong hits if their scores underflowed](bugs/shards-misorder-tiny-scores.md)
 - [Searches over shards miss rare outliers](bugs/shards-miss-rare-outliers.md)
+- [`shards --wait` did not return while new collections were loaded](bugs/shards-wait-blocked-by-new-collections.md)
 - [`shards --wait` hung if its node died](bugs/shards-wait-hangs-on-dead-node.md)
 - [A returning replacement does not stop a revived membership whose log is shorter](bugs/short-fork-keeps-serving.md)
 - [A damaged replica ends its dispute when the opponent loses the end of its log](bugs/shortened-log-ends-dispute.md)
@@ -740,6 +756,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An export that was suspended for over 60 s failed](bugs/suspended-export-fails.md)
 - [6: `member replace` under the same replica number gave two leaders](bugs/takeover-leaves-two-voters.md)
 - [A text search loops between index nodes](bugs/text-search-loops-between-index-nodes.md)
+- [BM25's statistics counted rows twice, and rows after the watermark](bugs/text-statistics-count-rows-twice.md)
 - [115: one failed thread start disabled a Python connection](bugs/thread-start-failure-disables-client.md)
 - [Deletes that timed out abort a replica that replays them](bugs/timed-out-deletes-crash-replaying-replica.md)
 - [78: filtered recall on tiny vectors was 0.005](bugs/tiny-vectors-filtered-recall.md)
@@ -754,6 +771,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One temporary read error cut a replica's log for good](bugs/transient-read-error-cuts-log.md)
 - [Two clients with large HTTP batches refuse each other on a coordinator](bugs/two-sharded-batches-refuse-each-other.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bugs/two-topic-queries-skip-shards.md)
+- [Two voters could not accept a rollback](bugs/two-voters-cannot-accept-rollback.md)
 - [The TypeScript client downloaded the state of every index with each status](bugs/typescript-client-polls-all-indexes.md)
 - [A leader that no quorum had acknowledged blocked `proceed-without`](bugs/unacknowledged-leader-blocks-recovery.md)
 - [A replica without a quorum keeps deleted rows in its log past the retention](bugs/uncommitted-tail-blocks-retention.md)
