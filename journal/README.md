@@ -180,8 +180,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
+- [Under an rlimit, sequential batches abort a coordinator](bugs/batch-search-aborts-small-coordinator.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
+- [After a restart, BM25's statistics count some rows twice](bugs/crash-counts-rows-twice-in-bm25.md)
+- [The guard of deletes passes some short filters that every row matches](bugs/delete-guard-passes-short-tautologies.md)
 - [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)

@@ -130,7 +130,7 @@ The other entries of the known issues:
 | 97 | An emptied fork did not rejoin | A | `only_a_vote_that_deposes_the_leader_ends_its_replication` |
 | 98 | A state transfer took over 90 s on an overloaded machine | A | `checkpoints_are_paced_but_have_the_priority_of_the_writer` |
 | 99 | An emptied node of 400 MiB was killed in a state transfer | A | The test of 94. [Its peak fell](../../bugs/missed-updates-abort-returning-replica.md) from up to 417 MiB to 179; the kill itself was not repeated. |
-| 100 | `shards remove-node --wait` was unfinished after 135 s | C | No cause is known, so it first needs a reproduction. |
+| 100 | `shards remove-node --wait` was unfinished after 135 s | A | [It waited for later layouts too](../../bugs/shards-wait-blocked-by-new-collections.md), which very likely explains that run. The run was not repeated. |
 | 101 | `tidegate status` shows members behind a TLS proxy as unreachable | A | `status_behind_a_tls_proxy_shows_the_reports_of_plaintext_members` |
 
 What the latest fixes leave:

@@ -20,3 +20,14 @@ This workload has no shards and few selective filters, where the costs are large
 - In one run of a tester (a model) on a busy machine, three conditions with about 480 matches among 2M rows took 9.0 ms of CPU a search, against 1.3 ms before and 5.8 ms in 0.3.0.
   The likely cause is the test for few matches.
 - Two clients that each repeat a batch of 103 MB on a coordinator of 2 GiB complete 13 batches in 25 s, against 22 before.
+
+## The fixes after 07addaee
+
+The same command with seed 7207 alternated 07addaee with 0bae6e74. Every run passed, with no failed request. Eight later fixes of damaged records and recoveries were not timed.
+
+| Build | Cores a replica | Recall@10 | Search p99, ms | Write p99, ms | Bulk load, s |
+|---|---|---|---|---|---|
+| 07addaee | 2.18, 2.19, 2.07 | 0.974, 0.973, 0.971 | 13, 14, 12 | 20, 21, 20 | 28, 27, 26 |
+| 0bae6e74 | 2.20, 1.99, 2.07 | 0.974, 0.973, 0.971 | 13, 11, 12 | 21, 20, 21 | 27, 26, 27 |
+
+The difference is within the noise. This workload has no records, text, import or backup, whose costs are described in the bugs' entries but were not measured.
