@@ -23,7 +23,7 @@ This workload has no shards and few selective filters, where the costs are large
 
 ## The fixes after 07addaee
 
-The same command with seed 7207 alternated 07addaee with 0bae6e74. Every run passed, with no failed request. Eight later fixes of damaged records and recoveries were not timed.
+The same command with seed 7207 alternated 07addaee with 0bae6e74. Every run passed, with no failed request. The later fixes of damaged records, recoveries and BM25 were not timed.
 
 | Build | Cores a replica | Recall@10 | Search p99, ms | Write p99, ms | Bulk load, s |
 |---|---|---|---|---|---|

@@ -142,9 +142,14 @@ impl DerivedIndex for ManagedTextIndex {
         let decode =
             |_, part: Part| Segment::from_arrays(bytemuck::cast_vec(part.slots), part.arrays);
         let mut slots = SlotSet::default();
-        load_parts(image, thread_pool, decode, |segments| {
-            for mut segment in segments {
+        load_parts(image, thread_pool, decode, |mut segments| {
+            for segment in &mut segments {
                 segment.retain_keys(|key| Slot(key) != Slot::NONE && slots.insert(Slot(key)));
+            }
+            // A removed document may be a live row that the replay indexes again.
+            let segments = segments.into_par_iter();
+            let segments = segments.map(Segment::discard_removed_documents);
+            for segment in thread_pool.install(|| segments.collect::<Vec<_>>()) {
                 self.index.insert(segment);
             }
         });

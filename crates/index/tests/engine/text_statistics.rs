@@ -100,3 +100,33 @@ fn rows_that_are_indexed_after_the_watermark_do_not_count() {
         assert_eq!(list_scores(&view), expected);
     });
 }
+
+/// A load also drops the saved rows that the replay has not reached, and then indexes them again.
+#[test]
+fn rows_that_a_load_drops_from_the_saved_index_do_not_count() {
+    // A smaller collection is not saved.
+    let extra_numbers = 2_000..2_200;
+    let mut indexed_fixture = create_fixture(0);
+    write_rows(&mut indexed_fixture, ROW_COUNT..extra_numbers.start);
+    index_tail(&indexed_fixture);
+    let mut fixture = create_fixture(0);
+    write_rows(&mut fixture, ROW_COUNT..extra_numbers.end);
+    index_tail(&fixture);
+
+    // The saved index misses the deletes, as after a crash.
+    let directory = fixture.close();
+    let [index_path, saved_path] = ["indexes", "saved"].map(|name| directory.path().join(name));
+    std::fs::rename(&index_path, &saved_path).unwrap();
+    let mut fixture = Fixture::open(directory);
+    fixture.write(&[], &Vec::from_iter(extra_numbers));
+    let directory = fixture.close();
+    std::fs::remove_dir_all(&index_path).unwrap();
+    std::fs::rename(&saved_path, &index_path).unwrap();
+    let fixture = Fixture::open(directory);
+    drop(open_text_view(&fixture));
+    fixture.wait_until_indexed();
+    check_each_search(|list_scores| {
+        let expected = list_scores(&open_text_view(&indexed_fixture));
+        assert_eq!(list_scores(&open_text_view(&fixture)), expected);
+    });
+}

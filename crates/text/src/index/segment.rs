@@ -179,6 +179,14 @@ impl Segment {
         }
     }
 
+    /// Returns the segment without its removed documents, which BM25's statistics would count.
+    pub fn discard_removed_documents(self) -> Self {
+        if self.get_live_count() == self.get_document_count() {
+            return self;
+        }
+        Self::extract(&[Arc::new(self)], |_| true, || {})
+    }
+
     /// Does the work of [`extract`](Self::extract).
     pub(super) fn merge(
         inputs: &[Arc<Self>],
