@@ -147,6 +147,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The stand-ins for 200M × 768](decisions/system/real-size.md)
 - [What the seams and the fixes after 0.3.0 cost](decisions/system/seam-cost.md)
 - [Tagged fields in stored records](decisions/system/tagged-formats.md)
+- [Where the time goes](decisions/system/time-breakdown.md)
 - [A rolling upgrade starts from cluster version 3](decisions/system/upgrade-paths.md)
 
 ## Text
@@ -183,7 +184,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Under an rlimit, sequential batches abort a coordinator](bugs/batch-search-aborts-small-coordinator.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
-- [After a restart, BM25's statistics count some rows twice](bugs/crash-counts-rows-twice-in-bm25.md)
 - [The guard of deletes passes some short filters that every row matches](bugs/delete-guard-passes-short-tautologies.md)
 - [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
@@ -251,6 +251,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`score_threshold: 1` dropped identical vectors under `cosine`](bugs/cosine-of-identical-vector-below-one.md)
 - [A count or scan runs for seconds past its timeout_ms](bugs/count-ignores-timeout.md)
 - [Under a CPU quota, long reads delay cheap searches](bugs/cpu-quota-defeats-idle-priority.md)
+- [After a restart, BM25's statistics count some rows twice](bugs/crash-counts-rows-twice-in-bm25.md)
 - [A power loss just after an upgrade made all members wait for a removed seed](bugs/crash-forgets-removed-seeds.md)
 - [An aligned CSV file keeps its padding](bugs/csv-aligned-quoted-vectors.md)
 - [A valid CSV file was refused for citations in its text](bugs/csv-citations-refused.md)
