@@ -40,6 +40,13 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 - A node's panic fails a test, and release 0.3.0 also has [the panic at a shutdown](../../bugs/shutdown-aborts-with-open-connections.md): in 2 of 14 stops with open uploads.
   The Rust and TypeScript harnesses ignore that one panic of that release. No test had failed by it.
 
+## A download that resumes silently
+
+`crashing_receiver_blocks_purge.py` failed its setup once in CI. It killed a receiver at the log line of its download, and awaited that line at each later start.
+If the receiver had saved its lease before the kill, the next start resumed without that line and finished. With four runs on each set of four cores, 30 of 32 failed in that way.
+
+The test was wrong. It now also takes `catch_up` in the status as the start of a download, and passed 32 of 32 runs under the same load. Its limits and assertions are unchanged.
+
 ## Not fixed
 
 These runs of `faults_quick` broke no promise, but missed a limit of 90 s while they made progress. The tests were not changed.

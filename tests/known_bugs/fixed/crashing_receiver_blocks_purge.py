@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cluster_harness import Node, wait_until
 from limits_support import IS_CONTROL, get_port, run_check
-from membership_support import create_nodes, find_leader, found_cluster
+from membership_support import create_nodes, find_leader, found_cluster, get_status
 
 DELETED_TEXT = "personal-data-4f1c9a"
 RETENTION_SECONDS = 60
@@ -26,11 +26,16 @@ def has_deleted_text(node: Node) -> bool:
     return False
 
 
+def is_downloading(node: Node) -> bool:
+    """A download that resumes after a restart logs nothing, but shows in the status."""
+    return "download" in Path(node.log_path).read_text() or bool(get_status(node).get("catch_up"))
+
+
 def crash_during_download(node: Node) -> None:
     log_path = Path(node.log_path)
     log_path.write_text("")
     node.start()
-    assert wait_until(lambda: "download" in log_path.read_text(), 30, 0.002)
+    assert wait_until(lambda: is_downloading(node), 30, 0.002), node.read_log_tail(10)
     node.stop()
     assert "installed a checkpoint" not in log_path.read_text()
 
