@@ -45,7 +45,8 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 `crashing_receiver_blocks_purge.py` failed its setup once in CI. It killed a receiver at the log line of its download, and awaited that line at each later start.
 If the receiver had saved its lease before the kill, the next start resumed without that line and finished. With four runs on each set of four cores, 30 of 32 failed in that way.
 
-The test was wrong. It now also takes `catch_up` in the status as the start of a download, and passed 32 of 32 runs under the same load. Its limits and assertions are unchanged.
+The test was wrong. It now also takes the phase `transfer` in the status as the start of a download, and passed 32 of 32 runs under the same load. Its limits and assertions are unchanged.
+A first version accepted any phase. A reviewer (a model) showed that it could kill the receiver before it had a lease. The test was not run again without the fix that it guards.
 
 ## Not fixed
 

@@ -28,7 +28,9 @@ def has_deleted_text(node: Node) -> bool:
 
 def is_downloading(node: Node) -> bool:
     """A download that resumes after a restart logs nothing, but shows in the status."""
-    return "download" in Path(node.log_path).read_text() or bool(get_status(node).get("catch_up"))
+    if "download" in Path(node.log_path).read_text():
+        return True
+    return (get_status(node).get("catch_up") or {}).get("phase") == "transfer"
 
 
 def crash_during_download(node: Node) -> None:
