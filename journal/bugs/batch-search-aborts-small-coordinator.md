@@ -1,12 +1,16 @@
-# Bug: under an rlimit, sequential batches abort a coordinator
+# Bug: under an rlimit, sequential batches aborted a coordinator
 
-Status: open
+Found by an independent tester of the coordinator's memory (a model). An index node with six threads and an `RLIMIT_DATA` of 768 MiB aborted at the fourth response of 60 MB, in 4 of 4 runs.
+Its address space had grown from 189 to 611 MiB, while 150 MiB were resident.
 
-Found by an independent tester of the coordinator's memory (a model). An index node with six threads and an `RLIMIT_DATA` of 768 MiB aborted in `encode_json` at the fourth response of 60 MB, in 4 of 4 runs.
-Its address space had grown from 189 to 611 MiB, while 150 MiB were resident. With four threads it survived 30 batches. No cgroup was tested.
+**Cause.** Blocks of 10 to 512 KiB come from glibc, which gives each thread an arena. An arena releases its free pages, but keeps them mapped, and an rlimit counts them.
+Each batch left two more mappings of 57 MiB, one on each thread that had held its rows. The [earlier fix](rlimit-alarm-never-ends.md) covered only mimalloc.
 
-**Cause, inferred.** Each thread's allocator arenas stay mapped. `crates/node/src/response_memory.rs` budgets an eighth of the limit whatever address space is left, and the JSON buffer is an infallible allocation.
+**Fix.** Under an rlimit, all threads share one arena. The address space then stays at 317 MiB through the script's 12 batches.
 
-**Tried.** Nothing yet.
+**Cost.** Under an rlimit, threads share a lock for those blocks (not measured). The arena can still keep the address space of one peak.
 
-**Test.** `tests/known_bugs/timing_dependent/batch_search_aborts_small_coordinator.py`, as an expected failure.
+**Tests.** `threads_reuse_the_address_space_that_others_have_freed` kept 272 MiB before the fix. The script is now `tests/known_bugs/fixed/batch_search_aborts_small_coordinator.py`.
+
+Three tests of an update that does not fit relied on the retained address space: it needed 844 MB, and 804 to 934 MB are now free, so one of them failed in 3 of 9 runs.
+Their update now has 3,900 rows instead of 2,800, and needs more than the whole limit.

@@ -144,6 +144,11 @@ async fn an_index_node_with_a_full_disk_keeps_serving() -> Result<()> {
     Ok(())
 }
 
+/// An update needs five times the size of its rows. For this many of 60 KB, that exceeds the whole
+/// rlimit, so the refusal does not depend on how much memory a node uses.
+#[cfg(target_os = "linux")]
+const OVERSIZED_UPDATE_ROW_COUNT: Key = 3900;
+
 #[cfg(target_os = "linux")]
 async fn start_under_rlimit() -> Result<Fixture> {
     start_cluster_under_rlimit(ClusterOptions::new(BINARY, 1)).await
@@ -218,9 +223,18 @@ fn build_updates(row_count: Key) -> Value {
 async fn a_small_update_of_more_stored_bytes_than_fit_is_refused() -> Result<()> {
     let fixture = start_under_rlimit().await?;
     let client = &fixture.clients[0];
-    load_wide_rows(client, 2800, json!({"text": "x".repeat(60_000)})).await?;
+    load_wide_rows(
+        client,
+        OVERSIZED_UPDATE_ROW_COUNT,
+        json!({"text": "x".repeat(60_000)}),
+    )
+    .await?;
     let reply = client
-        .call(Method::POST, "/write", build_updates(2800))
+        .call(
+            Method::POST,
+            "/write",
+            build_updates(OVERSIZED_UPDATE_ROW_COUNT),
+        )
         .await?;
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     client.write(build_updates(100)).await.map(drop)
@@ -381,9 +395,18 @@ async fn a_follower_without_the_rows_refuses_an_update_that_does_not_fit() -> Re
         .inject_faults(json!({"available_disk_bytes": 0}))
         .await?;
     let attributes = json!({"text": "x".repeat(60_000)});
-    load_wide_rows(&fixture.clients[leader], 2800, attributes).await?;
+    load_wide_rows(
+        &fixture.clients[leader],
+        OVERSIZED_UPDATE_ROW_COUNT,
+        attributes,
+    )
+    .await?;
     let reply = fixture.clients[follower]
-        .call(Method::POST, "/write", build_updates(2800))
+        .call(
+            Method::POST,
+            "/write",
+            build_updates(OVERSIZED_UPDATE_ROW_COUNT),
+        )
         .await?;
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     Ok(())
@@ -394,7 +417,12 @@ async fn a_follower_without_the_rows_refuses_an_update_that_does_not_fit() -> Re
 async fn a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit() -> Result<()> {
     let mut fixture = start_cluster_under_rlimit(ClusterOptions::new(BINARY, 3)).await?;
     let (leader, follower) = fixture.find_roles().await?;
-    load_wide_rows(&fixture.clients[leader], 2800, json!({})).await?;
+    load_wide_rows(
+        &fixture.clients[leader],
+        OVERSIZED_UPDATE_ROW_COUNT,
+        json!({}),
+    )
+    .await?;
     let token = fixture.clients[leader].write(build_updates(1)).await?.token;
     fixture.clients[follower].get_rows(0..1, &token).await?;
     fixture.cluster.nodes[follower]
@@ -411,9 +439,18 @@ async fn a_follower_with_smaller_versions_refuses_an_update_that_does_not_fit() 
     })
     .await?;
     let attributes = json!({"text": "x".repeat(60_000)});
-    load_wide_rows(&fixture.clients[leader], 2800, attributes).await?;
+    load_wide_rows(
+        &fixture.clients[leader],
+        OVERSIZED_UPDATE_ROW_COUNT,
+        attributes,
+    )
+    .await?;
     let reply = fixture.clients[follower]
-        .call(Method::POST, "/write", build_updates(2800))
+        .call(
+            Method::POST,
+            "/write",
+            build_updates(OVERSIZED_UPDATE_ROW_COUNT),
+        )
         .await?;
     assert!(format!("{reply:?}").contains("send fewer"), "{reply:?}");
     Ok(())
