@@ -17,7 +17,7 @@ and neither it nor a later one is applied. Other streams continue.
 
 **Costs.** Such a caller must open a new stream, possibly long after the stall. On a stream with undated frames, requests other than searches are decoded once more, of a write only its options. That was not measured.
 
-**What remains.** By reading, other calls of an HTTP/2 connection can fill its socket buffers or its 1,024 streams, and so hold back a unary call, or a stream that has had little input. Closing the connection does not help a unary call,
+**What remains.** By reading, other calls of an HTTP/2 connection can fill its socket buffers or its 1,024 streams, and so hold back a unary call, or a stream that has had little input. [The latter is fixed](blocked-connection-restores-row.md). Closing the connection does not help a unary call,
 because a gRPC library sends a call that it has not started on its next connection, where it equals a new one. This is [a limit](../../docs/reference/limits.md#indistinguishable-cases).
 
 **Test.** `tests/known_bugs/fixed/sender_queue_restores_row.py` failed in 20 of 20 runs before the fix. The module's tests cover the rule.

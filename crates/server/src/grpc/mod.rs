@@ -106,6 +106,7 @@ async fn serve_call(
                 max_request_bytes,
                 waiting_streams,
                 reports_uploads,
+                parts.extensions.get().cloned().unwrap_or_default(),
             );
             create_response(Body::new(stream))
         }

@@ -31,7 +31,7 @@ use super::sender_queue::SenderQueue;
 use crate::payload::{BULK_PAYLOAD_BYTES, Payload};
 use crate::security::Caller;
 use crate::service::Service;
-use crate::transport::{Backlog, set_bulk_connection};
+use crate::transport::{Backlog, BlockingStall, set_bulk_connection};
 
 /// A frame has this much room for other requests beside one of the largest size.
 const EXTRA_FRAME_BYTES: usize = 4 << 20;
@@ -142,6 +142,7 @@ impl MultiplexStream {
         max_request_bytes: usize,
         waiting_streams: WaitingStreams,
         reports_uploads: bool,
+        blocking_stall: BlockingStall,
     ) -> Self {
         Self {
             reader: MessageReader::new(
@@ -156,7 +157,7 @@ impl MultiplexStream {
             max_request_bytes,
             upload_reporter: reports_uploads.then(UploadReporter::default),
             backlog: Backlog::default(),
-            sender_queue: SenderQueue::default(),
+            sender_queue: SenderQueue::new(blocking_stall),
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),

@@ -1,7 +1,7 @@
 //! Ends a `Multiplex` stream at a write that flow control may have kept in its sender during a stall.
 //!
 //! Such a write can arrive after the stream has been idle, so the node cannot date it. That matters
-//! only without a `request_id`, and other streams continue.
+//! only without a `request_id`. Streams that have no such write continue.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tidegate_proto::Request;
 use tidegate_proto::wire::{BatchKind, EncodedRequest};
 
 use super::decode::decode_message;
-use crate::transport::MIN_RECEIVE_WINDOW_BYTES;
+use crate::transport::{BlockingStall, MIN_RECEIVE_WINDOW_BYTES};
 
 /// The fields of a `WriteRequest` that show whether it depends on its time of receipt.
 #[derive(Message)]
@@ -38,9 +38,17 @@ pub(super) struct SenderQueue {
     backlog_bytes: u64,
     /// The start of the first backlog that a stall has delayed and that may have filled a window.
     blocked_since: Option<Duration>,
+    connection_stall: BlockingStall,
 }
 
 impl SenderQueue {
+    pub(super) fn new(connection_stall: BlockingStall) -> Self {
+        Self {
+            connection_stall,
+            ..Self::default()
+        }
+    }
+
     /// Records a frame of `size_bytes` in the backlog that began at `backlog_start`, and returns
     /// whether it may be older than that backlog.
     pub(super) fn record_frame(
@@ -49,6 +57,14 @@ impl SenderQueue {
         backlog_start: Duration,
         size_bytes: usize,
     ) -> bool {
+        // A backlog that began before the end of that stall is dated by it, or by an earlier one.
+        if let Some(&blocked_at) = self.connection_stall.0.get()
+            && clock
+                .find_stall_start(backlog_start, read_boot_time())
+                .is_none_or(|stall_start| stall_start > blocked_at)
+        {
+            return true;
+        }
         if let Some(start) = self.blocked_since {
             return start != backlog_start;
         }
@@ -121,6 +137,23 @@ mod tests {
         }
         assert!(!small.record_frame(&clock, later, 100));
         assert!(large.record_frame(&clock, later, 100));
+    }
+
+    #[test]
+    fn a_small_frame_is_undated_after_a_stall_that_filled_its_connection() {
+        let (clock, stall) = (ArrivalClock::default(), BlockingStall::default());
+        let mut queue = SenderQueue::new(stall.clone());
+        // The stalls last from 0 s to 10 s, and from 10.1 s to 20 s.
+        for time_ms in [0, 10_000, 10_100, 20_000] {
+            clock.record_poll(Duration::from_millis(time_ms));
+        }
+        let mut list_undated = || {
+            [5_000, 10_050, 15_000, 25_000]
+                .map(|time_ms| queue.record_frame(&clock, Duration::from_millis(time_ms), 100))
+        };
+        assert_eq!(list_undated(), [false; 4]);
+        stall.0.set(Duration::ZERO).unwrap();
+        assert_eq!(list_undated(), [false, true, true, true]);
     }
 
     #[test]

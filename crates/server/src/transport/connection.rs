@@ -179,12 +179,10 @@ impl Acceptor {
         }
     }
 
-    /// Returns whether a stall of the node has ended after `time` on the boot clock, or has not ended.
-    fn has_stalled_since(&self, time: Duration) -> bool {
-        self.router.get_service().is_some_and(|service| {
-            let clock = service.node.get_arrival_clock();
-            clock.find_stall_start(time, read_boot_time()).is_some()
-        })
+    /// Returns the start of the node's first stall that had not ended at `time` on the boot clock.
+    fn find_stall_start(&self, time: Duration) -> Option<Duration> {
+        let clock = self.router.get_service()?.node.get_arrival_clock();
+        clock.find_stall_start(time, read_boot_time())
     }
 
     /// Serves HTTP/1.1 or HTTP/2 on `stream`. With a `refusal`, every request gets that error.
@@ -212,9 +210,11 @@ impl Acceptor {
                 .map(encode_error)
         };
         let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
+        let acceptor = self.clone();
         let stream = BacklogStream {
             stream,
             backlog: backlog.clone(),
+            find_stall_start: move |time| acceptor.find_stall_start(time),
         };
         let stream =
             SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
@@ -232,7 +232,7 @@ impl Acceptor {
                 let (backlog, acceptor) = (backlog.clone(), self.clone());
                 move || {
                     backlog.lock().may_have_filled_window(start)
-                        && acceptor.has_stalled_since(start.time)
+                        && acceptor.find_stall_start(start.time).is_some()
                 }
             });
             let select_thread = move |size: SizeHint| {
@@ -244,6 +244,8 @@ impl Acceptor {
             select_thread(request.size_hint());
             let is_grpc = is_grpc_request(&request);
             let request = if is_grpc {
+                let blocking_stall = backlog.lock().get_blocking_stall();
+                request.extensions_mut().insert(blocking_stall);
                 request.map(Body::new)
             } else {
                 request.map(|body| Body::new(LingeringBody::new(body)))

@@ -11,7 +11,7 @@ mod socket;
 mod stall_monitor;
 mod unsent;
 
-pub(crate) use backlog::{Backlog, BacklogStart, MIN_RECEIVE_WINDOW_BYTES};
+pub(crate) use backlog::{Backlog, BacklogStart, BlockingStall, MIN_RECEIVE_WINDOW_BYTES};
 pub(crate) use connection::Acceptor;
 pub(crate) use connection_table::check_file_limit;
 pub(crate) use pool::set_bulk_connection;
