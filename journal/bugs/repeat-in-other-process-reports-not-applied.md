@@ -15,6 +15,7 @@ marker by chance, and then gets `OUTCOME_UNKNOWN` in place of a refused key or t
 
 **Still open.** An id that the application created has no marker, so another process cannot tell its repeat from a
 first call, which [must report the refusal](own-request-id-hides-invalid-token.md). The same holds in Rust.
+With a valid key and a refused token, [the node now looks the id up](refused-token-hides-applied-write.md).
 
 **No client can fix it.** Take two histories. In A, one process sends a write with the id X and the key K, the write
 applies, its response is lost, and K is revoked. In B, that write is never sent, and K is revoked. In both, a new process

@@ -6,9 +6,8 @@ use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::limits::MAX_COLLECTIONS;
 use tidegate_core::{Command, Error, ErrorCode, Result};
 use tidegate_proto::{CommitRestoreRequest, CreateCollectionRequest, WriteResponse};
-use tokio::time::sleep;
 
-use super::{MIN_PROPOSAL_TIMEOUT, PreparedWrite, RETRY_INTERVAL};
+use super::PreparedWrite;
 use crate::LogNode;
 use crate::restore::{check_restored_count, check_staging_count, is_restore_limited};
 
@@ -91,32 +90,5 @@ impl LogNode {
                 },
                 _ => error,
             })
-    }
-
-    /// Waits until the store has applied every write that was acknowledged before the call.
-    /// Returns `UNAVAILABLE` shortly before `deadline`, or as soon as the node is cut off.
-    async fn wait_for_acknowledged_writes(&self, deadline: Instant) -> Result<()> {
-        let (log, store) = (&self.replica.log, &self.replica.store);
-        let catch_up = async {
-            let timestamp = log.confirm_commit_timestamp(deadline).await?;
-            while store.get_applied_timestamp() < timestamp {
-                sleep(RETRY_INTERVAL).await;
-            }
-            Result::<()>::Ok(())
-        };
-        let timeout = async {
-            sleep(RETRY_INTERVAL).await;
-            while !log.is_cut_off() && Instant::now() + MIN_PROPOSAL_TIMEOUT <= deadline {
-                sleep(RETRY_INTERVAL).await;
-            }
-        };
-        let is_current = tokio::select! {
-            biased;
-            result = catch_up => result.is_ok(),
-            () = timeout => false,
-        };
-        is_current.then_some(()).ok_or_else(|| {
-            Error::unavailable("this node is not up to date, so it cannot count the collections")
-        })
     }
 }

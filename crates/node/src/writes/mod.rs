@@ -22,6 +22,8 @@ use tidegate_core::{
 use tidegate_log::host::read_boot_time;
 use tidegate_log::{Arrival, ReplicatedLog, may_grow_data};
 use tidegate_proto::{WriteOperation, WriteResponse};
+use tidegate_store::RequestState;
+use tokio::time::sleep;
 
 pub(crate) use self::admission::WriteAdmission;
 pub(crate) use self::arrival::has_unanchored_arrival;
@@ -197,6 +199,62 @@ impl LogNode {
         })
     }
 
+    /// Waits until the store has applied every write that was acknowledged before the call.
+    /// Returns `UNAVAILABLE` shortly before `deadline`, or as soon as the node is cut off.
+    async fn wait_for_acknowledged_writes(&self, deadline: Instant) -> Result<()> {
+        let (log, store) = (&self.replica.log, &self.replica.store);
+        let catch_up = async {
+            let timestamp = log.confirm_commit_timestamp(deadline).await?;
+            while store.get_applied_timestamp() < timestamp {
+                sleep(RETRY_INTERVAL).await;
+            }
+            Result::<()>::Ok(())
+        };
+        let timeout = async {
+            sleep(RETRY_INTERVAL).await;
+            while !log.is_cut_off() && Instant::now() + MIN_PROPOSAL_TIMEOUT <= deadline {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let is_current = tokio::select! {
+            biased;
+            result = catch_up => result.is_ok(),
+            () = timeout => false,
+        };
+        is_current.then_some(()).ok_or_else(|| {
+            Error::unavailable(
+                "this node is not up to date, so it cannot check the write against earlier ones",
+            )
+        })
+    }
+
+    /// Returns `refusal`, that of the token of `write`, unless an earlier copy may have applied.
+    ///
+    /// The refusal is not logged, so that the caller can send the `request_id` again in a new session.
+    async fn convert_token_refusal(&self, write: &PreparedWrite, refusal: Error) -> Error {
+        let Some(request_id) = write.request_id else {
+            return refusal;
+        };
+        if let Err(error) = self.wait_for_acknowledged_writes(write.deadline).await {
+            return error;
+        }
+        match self.replica.store.get_request_state(request_id) {
+            RequestState::New => refusal,
+            RequestState::Decided(_) => Error::outcome_unknown(format!(
+                "the log has a result for this request_id; repeat the write without its token to get \
+                 it, because the token is invalid: {}",
+                refusal.message
+            )),
+            RequestState::Expired => Error::new(
+                ErrorCode::RequestExpired,
+                format!(
+                    "request_id has expired, and the token is invalid: {}",
+                    refusal.message
+                ),
+            ),
+        }
+    }
+
     fn build_write_response(
         &self,
         write: PreparedWrite,
@@ -316,7 +374,7 @@ impl LogNode {
             {
                 return Err(refusal);
             }
-            Box::pin(tokio::time::sleep(RETRY_INTERVAL)).await;
+            Box::pin(sleep(RETRY_INTERVAL)).await;
             self.check_space(&write.command)?;
         }
     }
@@ -365,13 +423,13 @@ impl LogNode {
                 Err(error) if error.code == ErrorCode::NotReady => {
                     Error::unavailable(error.message)
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(Box::pin(self.convert_token_refusal(write, error)).await),
             };
             permit = permit.or_else(|| self.throttled_writes.try_acquire());
             if permit.is_none() || Instant::now() + MIN_PROPOSAL_TIMEOUT > deadline {
                 return Err(refusal);
             }
-            Box::pin(tokio::time::sleep(RETRY_INTERVAL)).await;
+            Box::pin(sleep(RETRY_INTERVAL)).await;
         }
     }
 }

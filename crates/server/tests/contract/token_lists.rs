@@ -183,6 +183,36 @@ async fn invalid_list_is_refused_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_refused_token_does_not_deny_that_an_earlier_copy_applied() {
+    let node = TestNode::start().await;
+    let foreign = SessionToken::new(ClusterIdentity::default(), Timestamp(1)).encode();
+    let upsert = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+    for (method, path, mut write) in [
+        (Method::POST, WRITE, upsert),
+        (Method::POST, WRITE, json!({"delete_filter": {"kind": "a"}})),
+        (
+            Method::PUT,
+            "/v1/collections/other",
+            json!({"dimension": 2, "metric": "l2"}),
+        ),
+    ] {
+        write["request_id"] = uuid::Uuid::now_v7().to_string().into();
+        let mut refused = write.clone();
+        refused["token"] = foreign.clone().into();
+        let reply = node.send(method.clone(), path, &refused).await;
+        reply.expect_error(400, "INVALID_TOKEN", &["cluster 0000"]);
+        let first = node
+            .send(method.clone(), path, &write)
+            .await
+            .expect_success();
+        let reply = node.send(method.clone(), path, &refused).await;
+        reply.expect_error(504, "OUTCOME_UNKNOWN", &["without its token"]);
+        let repeat = node.send(method, path, &write).await.expect_success();
+        assert_eq!(repeat["commit_timestamp"], first["commit_timestamp"]);
+    }
+}
+
+#[tokio::test]
 async fn openapi_document_allows_a_token_or_a_list() {
     let node = TestNode::start().await;
     let document = node.get("/openapi.json").await.expect_success();
