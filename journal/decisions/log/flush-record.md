@@ -64,5 +64,5 @@ in 12 trials with SIGKILL: 1 or 2 restarts of 3 replicas with one down, and 2 or
 ## Files
 
 Named by cluster id, files would pile up with every test cluster, and an empty directory could not find
-its file to erase the fence. They are named by replica and URL, hold the path of their log, and each
-start removes those whose path is gone. The cost of a flush is one more `pwrite`, to memory.
+its file to erase the fence. They are named by replica and URL. Each start
+used to remove those whose log was gone, which [could hide a rollback](../../bugs/neighbor-removes-flush-record.md). The cost of a flush is one more `pwrite`, to memory.

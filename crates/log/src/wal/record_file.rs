@@ -1,7 +1,8 @@
 //! Keeps a replica's [`FlushRecord`] in a memory file system, so that it outlives the process and
 //! is never rolled back together with the data directory.
 //!
-//! A machine has one file for each advertised URL. Removing a file is always safe.
+//! A machine has one file for each advertised URL. No node removes another one's: its log may be on
+//! a volume that is not mounted, and the file may be the only evidence of a rollback.
 //!
 //! The node writes its cluster id, term, last log position and fence after each flush of the log,
 //! and before it acknowledges that flush. At a start, the record proves that the disk is current if
@@ -9,10 +10,9 @@
 //! flush and its record. Otherwise the node erases the fence, so another restart proves nothing either.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -28,7 +28,7 @@ const FORMAT_VERSION: u32 = 2;
 #[derive(Serialize, Deserialize)]
 struct Content {
     format_version: u32,
-    /// The file is obsolete once this path no longer exists.
+    /// Release 0.3.0 removes the file once this path does not exist.
     log_directory: Vec<u8>,
     id: RecordId,
     record: FlushRecord,
@@ -56,7 +56,6 @@ impl RecordFile {
     ) -> io::Result<Self> {
         tidegate_store::file::create_directory(log_directory)?;
         create_private_directory(directory)?;
-        remove_obsolete_files(directory)?;
         let path = directory.join(format_file_name(member));
         let mut content = read_content(&path).unwrap_or_else(|| Content {
             format_version: FORMAT_VERSION,
@@ -201,19 +200,6 @@ fn create_private_directory(directory: &Path) -> io::Result<()> {
     if !(metadata.is_dir() && is_owned && metadata.mode() & 0o077 == 0) {
         let message = format!("{directory:?} is not a directory of this user with mode 0700");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
-    }
-    Ok(())
-}
-
-fn remove_obsolete_files(directory: &Path) -> io::Result<()> {
-    let is_obsolete =
-        |content: Content| !Path::new(OsStr::from_bytes(&content.log_directory)).exists();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if read_content(&path).is_some_and(is_obsolete) {
-            // Another starting node may have removed it already.
-            let _ = fs::remove_file(path);
-        }
     }
     Ok(())
 }

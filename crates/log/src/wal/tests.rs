@@ -294,14 +294,14 @@ async fn a_record_that_other_users_can_write_is_ignored() {
 }
 
 #[test]
-fn opening_a_log_removes_the_records_of_deleted_logs() {
+fn opening_a_log_keeps_the_record_of_an_absent_log() {
     let root = tempfile::tempdir().unwrap();
-    for name in ["deleted", "kept"] {
+    for name in ["absent", "present"] {
         open_with_record(root.path(), name);
     }
-    fs::remove_dir_all(root.path().join("deleted")).unwrap();
+    fs::remove_dir_all(root.path().join("absent")).unwrap();
     open_with_record(root.path(), "new");
-    assert_eq!(root.path().join("records").read_dir().unwrap().count(), 2);
+    assert_eq!(root.path().join("records").read_dir().unwrap().count(), 3);
 }
 
 #[tokio::test]
