@@ -6,11 +6,21 @@ In the replay, a delete by `{"status": {"$ne": "active"}}` matched that row. A l
 **Cause.** The placeholder replaced all attributes by `{}`, although the short ones are in the row file. Nothing reported a replayed command that had another result.
 
 **Fix.** The row keeps its short attributes, and each long string that still has its hash. Only a lost string becomes a placeholder, which is a fixed long string.
-During the load mismatch, the node logs each write that tests such a string with a filter, or updates its row, since the size limits depend on the string.
-After the first one it logs every write with a condition, an update, a filter or a scope, because any of them can depend on the first. Each line has the write's ids, filter and result.
 
-**Limit.** Placeholders are found by their content, so a restart during the replay keeps the direct reports. It forgets that one was made, and with it the reports of the writes that only follow it.
+That left filters on the lost string itself, which an independent developer (a model) then fixed. In its script, a replay deleted a confirmed row and refused a later write.
+Before a single node publishes a write for which a filter matched a long string, it stores the hashes of those row versions in `rows/TIMESTAMP.result`. It also stores that an updated row was too large.
+In the replay, a row with a placeholder matches only if that file lists it. Most writes need no file, because none means "no match" after the timestamp in `rows/results-start`.
 
-**Cost.** A divergent node scans its rows in memory once. Most of the logged writes have their first result.
+| Option | Assessment |
+|---|---|
+| A checkpoint before the answer | It writes up to 128 MiB while the log waits, and readers would see the result first. |
+| The matching ids in the command | Other writes can change the rows between the evaluation and the commit. |
+| A file for each such write | Chosen. It changes no command, and other releases ignore it. |
 
-**Test.** `a_placeholder_replaces_only_the_damaged_string`, `writes_that_can_depend_on_a_lost_string_are_logged_with_their_rows`.
+**Limit.** The first result is unknown if its file could not be written or read, if an earlier build applied the write, or if the node had a peer at that time. The node then logs each write that tests a lost string
+or updates its row, and after it every write with a condition, an update, a filter or a scope. A restart during the replay forgets the reports of the writes that only follow.
+
+**Cost.** Such a write takes two more flushes on the apply thread, and 64 KiB of the checkpoint interval. Neither was measured.
+
+**Test.** `a_replay_over_a_placeholder_has_the_first_results`, `a_replay_logs_a_write_whose_result_file_is_unwritten_or_damaged`, `a_placeholder_replaces_only_the_damaged_string`,
+and `tests/known_bugs/fixed/placeholder_replay_changes_results.py`.

@@ -457,6 +457,9 @@ impl Applier {
                 // Stored results outlast a repair of the rows, and no checksum covers them.
                 writer.set_divergent(self.context.checksums.is_divergent());
                 writer.set_sole_member(state.membership.nodes().count() == 1);
+                if is_own_entry {
+                    writer.start_result_recording();
+                }
                 let mut changes = ChangedKeys::with_capacity(commands.len());
                 let mut results =
                     writer.apply_commands(timestamp, &commands, |command, collection| {

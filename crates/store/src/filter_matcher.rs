@@ -3,13 +3,17 @@
 //! If the filter requires an attribute to equal one of a few strings, a matching row contains one of
 //! them literally, or else it contains an escape sequence.
 
+use std::collections::HashSet;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use memchr::memmem::Finder;
+use parking_lot::Mutex;
 use tidegate_core::command::cost::estimate_copy_cost;
 use tidegate_filter::{Condition, Expression, Filter, Scalar, Scope};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::StoredAttributes;
+use crate::Row;
 
 /// The cost of reading long attributes from a disk, together with those of other rows.
 const RECORD_READ_COST: Duration = Duration::from_micros(5);
@@ -31,6 +35,10 @@ pub(crate) struct FilterMatcher {
     literals: Option<Vec<Finder<'static>>>,
     /// See [`Self::exclude_shared_rows`].
     scope: Option<Scope>,
+    /// The keys of the row versions that have matched, among those whose long strings were read.
+    long_matches: Mutex<Vec<u64>>,
+    /// See [`Self::set_first_matches`].
+    first_matches: OnceLock<HashSet<u64>>,
 }
 
 impl FilterMatcher {
@@ -41,6 +49,8 @@ impl FilterMatcher {
             literals: literals.map(|literals| literals.into_iter().map(create_finder).collect()),
             filter,
             scope: None,
+            long_matches: Mutex::default(),
+            first_matches: OnceLock::new(),
         }
     }
 
@@ -57,12 +67,50 @@ impl FilterMatcher {
 
     /// Returns the same as [`Filter::matches`], and subtracts the cost from `budget`.
     #[inline]
-    pub fn matches(&self, attributes: StoredAttributes<'_>, budget: &mut Duration) -> bool {
-        if !attributes.is_read_by(&self.filter) {
-            return self.matches_text(attributes.get_elided(), budget);
+    pub fn matches(&self, row: Row<'_>, budget: &mut Duration) -> bool {
+        if !row.attributes.is_read_by(&self.filter) {
+            return self.matches_text(row.attributes.get_elided(), budget);
         }
         *budget = budget.saturating_sub(RECORD_READ_COST);
-        self.matches_text(&attributes.read(), budget)
+        self.test_long_strings(row, |attributes| self.matches_text(attributes, budget))
+    }
+
+    /// Like [`Self::matches`], but ignores [`Self::exclude_shared_rows`].
+    pub fn matches_in_any_scope(&self, row: Row<'_>) -> bool {
+        match row.attributes.is_read_by(&self.filter) {
+            true => self.test_long_strings(row, |attributes| self.filter.matches(attributes)),
+            false => self.filter.matches(row.attributes.get_elided()),
+        }
+    }
+
+    fn test_long_strings(&self, row: Row<'_>, test: impl FnOnce(&str) -> bool) -> bool {
+        // Result files hold these keys, so the hash must not change.
+        let key = xxh3_64_with_seed(row.id.as_bytes(), row.commit_timestamp.0);
+        if let Some(keys) = self.first_matches.get()
+            && row.has_placeholder_string()
+        {
+            return keys.contains(&key);
+        }
+        let is_match = test(&row.attributes.read());
+        if is_match {
+            self.long_matches.lock().push(key);
+        }
+        is_match
+    }
+
+    pub fn take_long_matches(&self) -> Vec<u64> {
+        std::mem::take(&mut self.long_matches.lock())
+    }
+
+    /// Makes a row with a placeholder string match if it is in `keys`, which
+    /// [`Self::take_long_matches`] returned before the string was lost.
+    pub fn set_first_matches(&self, keys: Vec<u64>) {
+        self.first_matches.get_or_init(|| HashSet::from_iter(keys));
+    }
+
+    /// Returns whether a row can match although its attributes do not.
+    pub fn has_first_matches(&self) -> bool {
+        (self.first_matches.get()).is_some_and(|keys| !keys.is_empty())
     }
 
     #[inline]

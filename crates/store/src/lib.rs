@@ -27,6 +27,7 @@ pub mod disk;
 mod error;
 pub mod file;
 mod filter_matcher;
+mod first_results;
 mod legacy;
 mod metadata;
 mod parallel;

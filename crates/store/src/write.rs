@@ -33,6 +33,9 @@ use crate::table::{FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 /// Replaying a filter on one slot takes about as long as replaying this many bytes of upserts.
 const FILTER_SCAN_BYTES_PER_SLOT: usize = 16;
 
+/// The result of [`FilterMatcher::take_long_matches`] for each filter of a write.
+pub(crate) type LongMatches = [Vec<u64>; 4];
+
 /// The parsed filters of a write.
 pub(crate) struct WriteFilters {
     version: ClusterVersion,
@@ -78,9 +81,30 @@ impl WriteFilters {
     }
 
     /// Returns the filter that no updated row may match.
-    fn get_update_filter(&self) -> Option<&Filter> {
-        let matcher = self.delete_filter.as_ref()?;
-        (self.version > ClusterVersion::V1).then(|| matcher.get_filter())
+    fn get_update_filter(&self) -> Option<&FilterMatcher> {
+        (self.delete_filter.as_ref()).filter(|_| self.version > ClusterVersion::V1)
+    }
+
+    /// The order is part of the format of [`LongMatches`].
+    fn list_matchers(&self) -> [Option<&FilterMatcher>; 4] {
+        [
+            &self.delete_filter,
+            &self.delete_if,
+            &self.scope,
+            &self.write_scope,
+        ]
+        .map(Option::as_ref)
+    }
+
+    pub fn take_long_matches(&self) -> LongMatches {
+        (self.list_matchers())
+            .map(|matcher| matcher.map_or(Vec::new(), FilterMatcher::take_long_matches))
+    }
+
+    pub fn set_first_matches(&self, matches: LongMatches) {
+        for (matcher, keys) in self.list_matchers().into_iter().zip(matches) {
+            matcher.inspect(|matcher| matcher.set_first_matches(keys));
+        }
     }
 }
 
@@ -212,9 +236,7 @@ impl<'a> WritePlan<'a> {
             let row = table.find_live_row(id);
             let test_row = || {
                 row.zip(filters.delete_if.as_ref())
-                    .is_some_and(|(row, matcher)| {
-                        matcher.matches(row.attributes, &mut Duration::default())
-                    })
+                    .is_some_and(|(row, matcher)| matcher.matches(row, &mut Duration::default()))
             };
             if find_current(&preparation.deletes, index, row)
                 .copied()

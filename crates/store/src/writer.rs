@@ -9,6 +9,7 @@ use tidegate_core::command::CommandOutcome;
 use tidegate_core::{Command, Result, Timestamp};
 
 use crate::checkpoint::{CheckpointJob, Checkpointer};
+use crate::first_results::FirstResults;
 use crate::state::{BatchEffects, State};
 use crate::{Checkpoint, ResolvedChange, Store, StoreError};
 
@@ -29,7 +30,16 @@ pub struct StoreWriter {
 }
 
 impl StoreWriter {
-    pub(crate) fn new(store: Arc<Store>, state: State, checkpointer: Option<Checkpointer>) -> Self {
+    pub(crate) fn new(
+        store: Arc<Store>,
+        mut state: State,
+        checkpointer: Option<Checkpointer>,
+    ) -> Self {
+        match store.get_directory().map(FirstResults::load) {
+            Some(Ok(results)) => state.first_results = results,
+            Some(Err(error)) => tracing::warn!(%error, "cannot read the first results of writes"),
+            None => {}
+        }
         Self {
             store,
             state,
@@ -56,6 +66,18 @@ impl StoreWriter {
         self.state.is_sole_member = is_sole_member;
     }
 
+    /// Declares that no earlier process has applied the next batch. From then on, a sole member that
+    /// replays a write over a placeholder knows its first result.
+    pub fn start_result_recording(&mut self) {
+        let state = &mut self.state;
+        if let Some(directory) = self.store.get_directory()
+            && state.is_recording_results()
+            && let Err(error) = (state.first_results).start_recording(directory, state.timestamp)
+        {
+            tracing::debug!(%error, "cannot record the first results of writes yet");
+        }
+    }
+
     /// Applies encoded [`Command`]s in order and returns their results. `on_success` receives each
     /// one whose result is `Ok`, with the name of its collection in place of an alias.
     ///
@@ -64,7 +86,8 @@ impl StoreWriter {
     /// applied timestamp to `proposed`. Snapshots see the batch only when all of it is applied.
     /// From cluster version 2, timestamps that lead `proposed` keep advancing at nearly its rate.
     ///
-    /// The call never waits for the disk; see [`take_throttle_delay`](Self::take_throttle_delay).
+    /// The call writes to the disk only for a sole member's write that long strings have decided; see
+    /// [`take_throttle_delay`](Self::take_throttle_delay).
     pub fn apply_commands(
         &mut self,
         proposed: Timestamp,
@@ -76,6 +99,12 @@ impl StoreWriter {
         let (results, effects) =
             self.state
                 .apply_batch(proposed, commands, &self.store.registry, on_success);
+        if let Some(directory) = self.store.get_directory()
+            && let Err(error) = self.state.first_results.save_results(directory)
+        {
+            tracing::warn!(%error, "cannot store the first result of a write");
+            self.store.request_checkpoint();
+        }
         let command_bytes = commands.iter().map(|command| command.as_ref().len()).sum();
         self.publish(effects, command_bytes);
         results

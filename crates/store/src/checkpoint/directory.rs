@@ -16,6 +16,7 @@ use crate::file::{
     FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
     sync_directory, sync_file, write_file,
 };
+use crate::first_results::parse_result_name;
 
 /// Holds the name of the current manifest, or nothing before the first checkpoint.
 const CURRENT_FILE_NAME: &str = "current";
@@ -257,8 +258,12 @@ impl CheckpointDirectory {
             .map(|file| file.path.clone())
             .chain(record_paths)
             .collect();
+        let current_timestamp = (self.current.load().as_ref()).map(|current| current.timestamp);
         let is_obsolete = |name: &&String| {
             let committed_name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
+            if let Some(timestamp) = parse_result_name(committed_name) {
+                return Some(timestamp) <= current_timestamp;
+            }
             FileKind::parse_name(committed_name).is_some()
                 && !used_paths.contains(&self.path.join(name))
         };

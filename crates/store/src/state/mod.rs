@@ -3,6 +3,7 @@
 mod aliases;
 mod keys;
 mod placeholders;
+mod replay;
 mod resolved;
 mod restore;
 mod staged;
@@ -23,6 +24,7 @@ use tidegate_core::{
 pub(crate) use self::staged::is_staged_part;
 use crate::catalog::{Catalog, CatalogEntry};
 use crate::deduplication::{DeduplicationWindow, RequestId, StoredOutcome};
+use crate::first_results::FirstResults;
 use crate::metadata::check_update;
 use crate::pins::PinRegistry;
 use crate::schedule::TableSchedule;
@@ -77,6 +79,7 @@ pub(crate) struct State {
     pub is_divergent: bool,
     /// See [`crate::StoreWriter::set_sole_member`].
     pub is_sole_member: bool,
+    pub first_results: FirstResults,
     tables: Slab<TableWriter>,
     table_keys: BTreeMap<String, usize>,
     /// The keys of the tables that the current batch wrote, with repetitions.
@@ -327,6 +330,30 @@ impl State {
 
     #[inline]
     fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<CommandOutcome> {
+        match &command.operation {
+            Operation::ChangeRows { changes, .. }
+            | Operation::BoundedChangeRows { changes, .. }
+                if self.is_recording_results() =>
+            {
+                self.apply_with_first_result(command, changes, registry)
+            }
+            _ => self.apply_command(command, registry),
+        }
+    }
+
+    fn create_too_large_outcome(&self) -> CommandOutcome {
+        CommandOutcome {
+            progress: StagingProgress::RowsTooLarge,
+            ..CommandOutcome::new(self.timestamp, None)
+        }
+    }
+
+    #[inline]
+    fn apply_command(
+        &mut self,
+        command: &Command<'_>,
+        registry: &PinRegistry,
+    ) -> Result<CommandOutcome> {
         if let Operation::BoundedChangeRows {
             changes,
             max_row_bytes,
@@ -335,10 +362,7 @@ impl State {
             && let Some(key) = self.find_key(command.collection)
             && measure_updated_rows(&self.tables[key], changes) > *max_row_bytes
         {
-            return Ok(CommandOutcome {
-                progress: StagingProgress::RowsTooLarge,
-                ..CommandOutcome::new(self.timestamp, None)
-            });
+            return Ok(self.create_too_large_outcome());
         }
         if self.is_divergent {
             self.report_uncertain_write(command);

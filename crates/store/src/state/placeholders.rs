@@ -1,5 +1,5 @@
 //! Logs the writes whose replay over a [placeholder](crate::verification) can have another result
-//! than the one that their client got.
+//! than the one that their client got, because no [file](crate::first_results) has that.
 
 use slab::Slab;
 use tidegate_core::command::{Operation, RowChanges};
@@ -56,7 +56,10 @@ impl State {
                 .chain(changes.base.updates.iter().map(|update| update.id))
                 .chain(changes.conditional_deletes.iter().copied()),
         );
-        let causes = self.list_lost_inputs(command.collection, changes, &ids);
+        let causes = match self.has_first_result() {
+            true => Vec::new(),
+            false => self.list_lost_inputs(command.collection, changes, &ids),
+        };
         if self.placeholders.first_cause.is_none() {
             self.placeholders.first_cause = causes.first().cloned();
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidegate_core::command::cost::{MAX_COMMAND_COST, ROW_COST, estimate_update_cost};
-use tidegate_core::command::{AttributeUpdate, StagingProgress, Upsert};
+use tidegate_core::command::{AttributeUpdate, RowChanges, StagingProgress, Upsert};
 use tidegate_core::{ClusterVersion, Result, Timestamp};
 use tidegate_filter::estimate_parsed_bytes;
 
@@ -49,7 +49,7 @@ fn test_row(
     *budget = budget.saturating_sub(ROW_COST);
     table.find_live_row(id).map(|row| Derived {
         commit_timestamp: row.commit_timestamp,
-        value: matcher.matches(row.attributes, budget),
+        value: matcher.matches(row, budget),
     })
 }
 
@@ -85,6 +85,23 @@ impl Preparation {
     /// Returns the memory of the filters and of the scan, which the size of the write does not bound.
     pub fn get_filter_memory_bytes(&self) -> usize {
         self.filter_bytes + self.scan.as_ref().map_or(0, FilterScan::get_memory_bytes)
+    }
+
+    /// Returns the filters of `changes`, which a commit with this preparation then uses.
+    pub fn get_or_parse_filters(
+        &mut self,
+        changes: &RowChanges<'_>,
+        version: ClusterVersion,
+    ) -> Result<Arc<WriteFilters>> {
+        let filters = match self.filters.take() {
+            Some(filters) => filters,
+            None => Arc::new(WriteFilters::parse(changes, version)?),
+        };
+        Ok(Arc::clone(self.filters.insert(filters)))
+    }
+
+    pub fn discard_filters(&mut self) {
+        self.filters = None;
     }
 
     /// Must receive the slots that each batch inserts into the table.
@@ -217,8 +234,8 @@ impl Preparation {
         let filter = filters.get_update_filter();
         let dimension = table.collection.settings.dimension;
         let cost = estimate_update_cost(dimension, row_bytes + update.attributes.len())
-            + filter.map_or(Duration::ZERO, |filter| {
-                estimate_match_cost(filter, row_bytes)
+            + filter.map_or(Duration::ZERO, |matcher| {
+                estimate_match_cost(matcher.get_filter(), row_bytes)
             });
         *budget = budget.saturating_sub(cost);
         let attributes = compute_attributes(self.updates.len(), update, row, filters).ok();

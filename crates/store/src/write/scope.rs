@@ -41,7 +41,7 @@ pub(super) fn check_changed_rows<'a>(
 /// Returns `PERMISSION_DENIED` if `row` exists and is outside of `scope`.
 pub(super) fn check_row(row: Option<Row<'_>>, scope: Option<&FilterMatcher>) -> Result<()> {
     match row.zip(scope) {
-        Some((row, scope)) if !scope.matches(row.attributes, &mut Duration::default()) => {
+        Some((row, scope)) if !scope.matches(row, &mut Duration::default()) => {
             let message = format!(
                 "id {} names a row outside the scope of the API key, or changes one that other scopes share",
                 quote(row.id)

@@ -31,7 +31,7 @@ pub(super) fn compute_attributes(
     let row = row.ok_or_else(|| create_error("does not exist"))?;
     if filters
         .get_update_filter()
-        .is_some_and(|filter| row.attributes.matches(filter))
+        .is_some_and(|matcher| matcher.matches_in_any_scope(row))
     {
         return Err(create_error("delete_filter deletes"));
     }

@@ -10,6 +10,7 @@ mod damage;
 mod difference;
 #[cfg(target_os = "linux")]
 mod file_systems;
+mod first_results;
 mod float16;
 mod model;
 mod placeholders;

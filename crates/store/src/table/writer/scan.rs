@@ -65,8 +65,7 @@ fn assert_no_missing_match(table: &TableWriter, matcher: &FilterMatcher, candida
     for slot in range.filter(|&slot| !is_listed[(slot - start) as usize] && table.is_live(slot)) {
         let row = table.slots.get_row(slot).expect("the slot is live");
         assert!(
-            row.attributes.is_read_by(matcher.get_filter())
-                || !matcher.matches(row.attributes, &mut budget),
+            row.attributes.is_read_by(matcher.get_filter()) || !matcher.matches(row, &mut budget),
             "row {:?} matches the filter, but the index does not list it",
             row.id
         );
@@ -90,7 +89,9 @@ impl FilterScan {
         let candidates = registry
             .list_listeners()
             .iter()
-            .filter(|_| filter.count_operands() <= MAX_INDEXED_OPERANDS)
+            .filter(|_| {
+                filter.count_operands() <= MAX_INDEXED_OPERANDS && !matcher.has_first_matches()
+            })
             .find_map(|listener| listener.select_slots(table.collection.id, filter, max_count));
         if let Some(candidates) = candidates.as_ref().filter(|_| cfg!(debug_assertions)) {
             assert_no_missing_match(table, matcher, candidates);
@@ -171,7 +172,7 @@ impl FilterScan {
             for (slot, row) in rows {
                 if budget.is_zero() {
                     self.untested_slots.push_back(Slot(slot));
-                } else if matcher.matches(row.attributes, budget) {
+                } else if matcher.matches(row, budget) {
                     matches.push(MatchedVersion {
                         version: ExpiredVersion {
                             slot,

@@ -1,0 +1,174 @@
+//! A single node replays its log over placeholders, and gives each write its first result.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use serde_json::json;
+use tidegate_core::command::staged::{StagedAction, StagedCommand};
+use tidegate_core::command::{
+    AttributeUpdate, Operation, RowChanges, StagingProgress, Upsert, Write,
+};
+use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
+use tidegate_core::{ClusterVersion, ErrorCode, Timestamp};
+use tidegate_store::file::simulate_full_disk;
+use tidegate_store::{Store, StoreWriter};
+
+use crate::records::{LAYOUTS, create_notes, damage_text, list_paths};
+use crate::staged::encode_part;
+use crate::support::*;
+
+const MATCHING_FILTER: &str = r#"{"text":{"$match":"lost"}}"#;
+/// Only a placeholder passes it.
+const OTHER_FILTER: &str = r#"{"status":"active","text":{"$not":{"$match":"lost"}}}"#;
+
+type Results = Vec<Result<(StagingProgress, Option<u32>), ErrorCode>>;
+
+fn create_sole_member(directory: &Path) -> StoreWriter {
+    let (_, mut writer) = create_notes(directory, ClusterVersion::V4, 3, LAYOUTS[1]);
+    let attributes = json!({"status": "active", "text": "lost ".repeat(150)}).to_string();
+    let write = Write {
+        upserts: [Upsert::new("damaged", &[1.0; 4], &attributes)].into(),
+        ..Write::default()
+    };
+    apply(&mut writer, &encode(Operation::Write(write))).unwrap();
+    writer.write_checkpoint(Vec::new()).unwrap();
+    writer.set_sole_member(true);
+    writer.start_result_recording();
+    writer
+}
+
+fn open_damaged_store(directory: &Path) -> StoreWriter {
+    damage_text(directory, "lost ");
+    fs::write(directory.join("damaged"), []).unwrap();
+    let (options, progress) = Default::default();
+    let (_, mut writer) =
+        Store::open_with_placeholders(directory, options, &progress, |_, _| Ok(())).unwrap();
+    writer.set_sole_member(true);
+    writer.set_divergent(true);
+    writer
+}
+
+/// Returns the results of `commands`, the id and commit timestamp of each row, and the logged text.
+fn apply_log(
+    writer: &mut StoreWriter,
+    commands: &[Vec<u8>],
+) -> (Results, Vec<(String, Timestamp)>, String) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let subscriber = tracing_subscriber::fmt().with_writer(file.reopen().unwrap());
+    let apply_command = |command| {
+        writer
+            .apply_commands(START, &[command], |_, _| {})
+            .remove(0)
+    };
+    let results = commands.iter().map(apply_command).map(|result| {
+        let result = result.map(|outcome| (outcome.progress, outcome.deleted_count));
+        result.map_err(|error| error.code)
+    });
+    let results = tracing::subscriber::with_default(subscriber.finish(), || results.collect());
+    let snapshot = writer.get_store().pin_latest();
+    let table = snapshot.find_table(COLLECTION).unwrap();
+    let rows = table.read_rows(table.iter_slots());
+    let mut rows = Vec::from_iter(rows.map(|(_, row)| (row.id.to_owned(), row.commit_timestamp)));
+    rows.sort();
+    (results, rows, fs::read_to_string(file.path()).unwrap())
+}
+
+fn encode_changes(changes: RowChanges<'_>, max_row_bytes: Option<usize>) -> Vec<u8> {
+    encode(Operation::from_changes(
+        changes,
+        Duration::ZERO,
+        max_row_bytes,
+    ))
+}
+
+fn create_filter_delete(filter: &str) -> RowChanges<'_> {
+    let mut changes = RowChanges::default();
+    changes.base.delete_filter = Some(filter);
+    changes
+}
+
+/// Returns a write that updates the damaged row, and inserts the row `new`.
+fn create_update(attributes: &str) -> RowChanges<'_> {
+    let (mut changes, id) = (RowChanges::default(), "damaged");
+    changes
+        .base
+        .updates
+        .push(AttributeUpdate { id, attributes });
+    (changes.base.write.upserts).push(Upsert::new("new", &[2.0; 4], "{}"));
+    changes
+}
+
+fn list_filter_writes(filter: &str) -> Vec<Vec<Vec<u8>>> {
+    let conditional_delete = RowChanges {
+        conditional_deletes: vec!["damaged"],
+        delete_if: Some(filter),
+        ..RowChanges::default()
+    };
+    let mut update = create_update("{}");
+    update.base.delete_filter = Some(filter);
+    let encode_action = |action| {
+        let write_id = 1;
+        encode(Operation::Staged(StagedCommand { write_id, action }))
+    };
+    let (budget, part_count, id_count) = (Duration::from_millis(4), 1, 0);
+    let staged = vec![
+        encode_part(1, 0, &create_filter_delete(filter)),
+        encode_action(StagedAction::Prepare { budget }),
+        encode_action(StagedAction::Commit {
+            part_count,
+            id_count,
+        }),
+    ];
+    let writes = [create_filter_delete(filter), conditional_delete, update];
+    let writes = writes.map(|changes| vec![encode_changes(changes, None)]);
+    writes.into_iter().chain([staged]).collect()
+}
+
+#[test]
+fn a_replay_over_a_placeholder_has_the_first_results() {
+    let scope = json!({"text": "lost ".repeat(150)}).to_string();
+    let mut scoped_delete = RowChanges {
+        scope: Some(&scope),
+        ..RowChanges::default()
+    };
+    scoped_delete.base.write.deletes.push("damaged");
+    let large_attributes = json!({"large": "x".repeat(MAX_ATTRIBUTES_BYTES - 500)}).to_string();
+    let other_writes = [
+        encode_changes(scoped_delete, None),
+        encode_changes(create_update(&large_attributes), None),
+        encode_changes(create_update("{}"), Some(500)),
+    ];
+    let filter_writes = [MATCHING_FILTER, OTHER_FILTER].map(list_filter_writes);
+    let cases = (filter_writes.into_iter().flatten()).chain(other_writes.map(|write| vec![write]));
+    for (index, mut commands) in cases.enumerate() {
+        commands.push(encode_changes(create_update(r#"{"seen":true}"#), None));
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        let expected = apply_log(&mut create_sole_member(directory), &commands);
+        let mut writer = open_damaged_store(directory);
+        assert_eq!(apply_log(&mut writer, &commands), expected, "case {index}");
+        writer.write_checkpoint(Vec::new()).unwrap();
+        assert_eq!(list_paths(directory, "result").len(), 0);
+    }
+}
+
+#[test]
+fn a_replay_logs_a_write_whose_result_file_is_unwritten_or_damaged() {
+    let commands = [encode_changes(create_filter_delete(MATCHING_FILTER), None)];
+    for is_disk_full in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        let mut writer = create_sole_member(directory);
+        simulate_full_disk(directory, is_disk_full);
+        let (results, ..) = apply_log(&mut writer, &commands);
+        simulate_full_disk(directory, false);
+        assert_eq!(results, [Ok((StagingProgress::Complete, Some(1)))]);
+        drop(writer);
+        for path in list_paths(directory, "result") {
+            flip_bit(&path, 20);
+        }
+        let (_, _, log) = apply_log(&mut open_damaged_store(directory), &commands);
+        assert!(log.contains("a replayed write can differ"), "{log}");
+    }
+}

@@ -1,0 +1,50 @@
+"""Helpers of the scripts that damage record files."""
+
+import pathlib
+import random
+import struct
+import subprocess
+import sys
+
+from cluster_harness import BINARY, Node
+
+IS_CONTROL = "--control" in sys.argv
+LONG_DIMENSION = 264
+
+
+def create_vector(index: int) -> list[int]:
+    generator = random.Random(index)
+    return [generator.randrange(100) for _ in range(LONG_DIMENSION)]
+
+
+def encode_vector(index: int) -> bytes:
+    return struct.pack(f"<{LONG_DIMENSION}f", *create_vector(index))
+
+
+def upsert_vectors(node: Node, collection: str, indexes: range) -> None:
+    for start in range(0, len(indexes), 500):
+        batch = indexes[start : start + 500]
+        upserts = [{"id": str(index), "vector": create_vector(index)} for index in batch]
+        node.write_rows(collection, {"upserts": upserts})
+
+
+def save_records(node: Node) -> None:
+    """A purge writes the rows of every node to their files."""
+    subprocess.run([BINARY, "purge", "--url", node.url], check=True, capture_output=True)
+
+
+def damage_records(node: Node, contents: list[bytes]) -> None:
+    """Flips a bit of each of contents that the record files of node have, except with --control."""
+    damaged_count = 0
+    for path in pathlib.Path(node.directory).rglob("*.records"):
+        stored = path.read_bytes()
+        with path.open("r+b") as file:
+            for offset in filter(lambda offset: offset >= 0, map(stored.find, contents)):
+                file.seek(offset)
+                file.write(bytes([stored[offset] ^ (not IS_CONTROL)]))
+                damaged_count += 1
+    assert damaged_count, "no record has the content"
+
+
+def has_restarted(node: Node) -> bool:
+    return "restarting the process" in pathlib.Path(node.log_path).read_text()
