@@ -15,7 +15,7 @@ The scrubber, the installation of a checkpoint and the start of a shard copy ver
 `rows/damaged`. That start reads every record, and gives a wrong row the checksum of its content, which is an ordinary load mismatch.
 
 **Limit.** A change of the file itself that keeps its CRC-32, as the tester made, is served until the scrubber reaches it: seconds in a small store, and days at 200M rows.
-Only reading all records at every start would find it sooner.
+See [the open entry](record-with-colliding-crc-is-served.md).
 
 **Cost.** One more hash of each new record, and a read of each compacted segment with records. Neither was measured. After the scrubber's find, one start reads all records.
 

@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use tidegate_core::{CollectionId, Timestamp, Watermark};
 use tidegate_scheduler::WorkClass;
 use tidegate_store::Store;
+use tidegate_store::disk::{DamageHandling, set_damage_handling};
 use tokio::sync::watch;
 
 use crate::attribute::compactor::run_compactor;
 use crate::calibration::calibrator::run_calibrator;
 use crate::catch_up::CatchUpTracker;
 use crate::checkpoint::checkpointer::{purge_files, run_checkpointer};
-use crate::checkpoint::read_timestamps;
+use crate::checkpoint::{read_timestamps, remove_all_files};
 use crate::context::{EngineContext, EngineOptions};
 use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
@@ -46,6 +47,7 @@ impl IndexEngine {
         };
         let thread_pool =
             WorkClass::Ingest.build_thread_pool("index-pool", options.thread_count)?;
+        thread_pool.broadcast(|_| set_damage_handling(DamageHandling::RecordedSubstitute));
         let context = Arc::new(EngineContext::new(
             options,
             directory.to_owned(),
@@ -67,9 +69,22 @@ impl IndexEngine {
         // No write waits for a merge, and a large one would take most of a single core from searches.
         engine.spawn_thread(WorkClass::Interactive, "index-compact", run_compactor)?;
         // It limits its own CPU time, and lowers that of searches, so they must not starve it.
-        engine.spawn_thread(WorkClass::Interactive, "index-calibrate", run_calibrator)?;
+        engine.spawn_thread(WorkClass::Interactive, "index-calibrate", |state| {
+            // It changes no index, so searches need not test the rows that it cannot read.
+            set_damage_handling(DamageHandling::Substitute);
+            run_calibrator(state)
+        })?;
         engine.spawn_thread(WorkClass::Maintenance, "index-save", run_checkpointer)?;
         Ok(engine)
+    }
+
+    /// Removes the saved indexes of a stopped engine from `directory`, and no other file.
+    ///
+    /// # Errors
+    ///
+    /// Fails if `directory` exists and cannot be listed, or a file cannot be removed.
+    pub fn remove_files(directory: &Path) -> io::Result<()> {
+        remove_all_files(directory)
     }
 
     fn spawn_thread(
@@ -79,7 +94,11 @@ impl IndexEngine {
         run: impl FnOnce(&EngineState) + Send + 'static,
     ) -> io::Result<()> {
         let state = Arc::clone(&self.state);
-        let thread = class.spawn_thread(name, move || run(&state))?;
+        let thread = class.spawn_thread(name, move || {
+            // All collections share these threads, so none may wait for the deletion of a damaged row.
+            set_damage_handling(DamageHandling::RecordedSubstitute);
+            run(&state)
+        })?;
         self.threads.lock().push(thread);
         Ok(())
     }

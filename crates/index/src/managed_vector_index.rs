@@ -217,6 +217,10 @@ impl VectorSource for TableView<'_> {
         expect_retained(slot, TableView::read_vector(*self, slot))
     }
 
+    fn is_substituted(&self, slot: Slot) -> bool {
+        TableView::is_substituted(*self, slot)
+    }
+
     fn read_vectors(&self, slots: &[Slot], visit: &mut dyn FnMut(&[f32])) {
         for (vector, &slot) in TableView::read_vectors(*self, slots).zip(slots) {
             visit(&expect_retained(slot, vector));

@@ -156,6 +156,10 @@ impl VectorSource for Renumbered<'_, &dyn VectorSource> {
         self.inner.read_vector(self.subset.get_table_slot(slot))
     }
 
+    fn is_substituted(&self, slot: Slot) -> bool {
+        self.inner.is_substituted(self.subset.get_table_slot(slot))
+    }
+
     fn read_vectors(&self, slots: &[Slot], visit: &mut dyn FnMut(&[f32])) {
         let slots = Vec::from_iter(slots.iter().map(|&slot| self.subset.get_table_slot(slot)));
         self.inner.read_vectors(&slots, visit);

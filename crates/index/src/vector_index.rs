@@ -34,6 +34,11 @@ pub trait VectorSource: Sync {
     /// `slot` must be in the index or in the batch being inserted.
     fn read_vector(&self, slot: Slot) -> Cow<'_, [f32]>;
 
+    /// Returns whether a read of `slot` has returned a substitute, because its vector is damaged.
+    fn is_substituted(&self, _slot: Slot) -> bool {
+        false
+    }
+
     /// Passes the vectors of `slots` to `visit` in their order. Their loads overlap.
     fn read_vectors(&self, slots: &[Slot], visit: &mut dyn FnMut(&[f32])) {
         for &slot in slots {

@@ -87,7 +87,7 @@ pub use freshness::Freshness;
 pub use handle::ReplicatedLog;
 pub use identity::{EpochStart, Identity};
 pub use intervals::LogInterval;
-pub use markers::is_sole_copy;
+pub use markers::{is_sole_copy, is_sole_voter};
 pub use purge::is_older_than;
 pub use required_version::{LOCK_NAME, RequiredVersion};
 pub use space::{Resource, may_grow_data};

@@ -109,13 +109,18 @@ impl Marker {
     }
 }
 
+/// Returns whether the log in `directory` is known to be that of a cluster's only voter.
+pub fn is_sole_voter(directory: &Path) -> io::Result<bool> {
+    Marker::SoleVoter.is_present(directory)
+}
+
 /// Returns whether the log in `directory` may be that of a cluster's only voter. Releases before
 /// 0.3 stored no evidence of other voters. A damaged history still shows a later release, which
 /// maintains the file `sole-voter`.
 pub fn is_sole_copy(directory: &Path) -> io::Result<bool> {
     let newest =
         MemberHistory::read_file(directory)?.and_then(|history| history.newest_voter_count);
-    Ok(Marker::SoleVoter.is_present(directory)?
+    Ok(is_sole_voter(directory)?
         || match newest {
             Some((_, voter_count)) => voter_count == 1,
             None => !Marker::MemberHistory.is_present(directory)? && has_log_segments(directory)?,

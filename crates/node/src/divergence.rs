@@ -4,13 +4,12 @@ use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use tidegate_core::Timestamp;
+use tidegate_index::IndexEngine;
 use tidegate_log::ChecksumState;
 use tidegate_proto as proto;
 use tidegate_store::file::sync_directory;
 
-use crate::quarantine::{
-    clear_directory, list_parent_directories, list_quarantines, move_log_and_rows,
-};
+use crate::quarantine::{list_parent_directories, list_quarantines, move_log_and_rows};
 use crate::{LogNode, Node, NodeConfig};
 
 pub(crate) const DIVERGED_PREFIX: &str = "diverged-";
@@ -129,7 +128,7 @@ pub(crate) fn build_checksum_status(
 /// subdirectory, which replaces that of an earlier divergence.
 pub fn quarantine_divergent_files(config: &NodeConfig) -> io::Result<()> {
     let directory = &config.data_directory;
-    clear_directory(&directory.join("indexes"))?;
+    IndexEngine::remove_files(&directory.join("indexes"))?;
     for parent in list_parent_directories(directory) {
         for entry in list_quarantines(&parent)? {
             if entry

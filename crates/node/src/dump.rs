@@ -28,7 +28,7 @@ use tidegate_proto::{
     VERSION_FINGERPRINT_BYTES, VersionListing,
 };
 use tidegate_store::difference::compute_fingerprint;
-use tidegate_store::disk::{DamagedRow, run_disk_read};
+use tidegate_store::disk::{DamagedRow, run_disk_read, try_background_read};
 use tidegate_store::{Collection, Row, Slot, Snapshot, TableView};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -242,10 +242,13 @@ impl Dump {
     ///
     /// # Errors
     ///
-    /// `FAILED_PRECONDITION` at a damaged row, unless the dump can wait for a peer to repair it.
+    /// At a damaged row that no peer has: `FAILED_PRECONDITION` on a single node, or else `UNAVAILABLE`,
+    /// because the peers may have deleted the row. The dump must then be dropped.
     pub fn encode_next_message(&mut self, buffer: &mut Vec<u8>) -> Result<bool> {
         if self.source.log.list_members().len() > 1 {
-            return Ok(self.run_phases(buffer));
+            let message = "a row is damaged, and no peer has it; the node's log names it";
+            return try_background_read(|| self.run_phases(buffer))
+                .map_err(|_| Error::unavailable(message));
         }
         let (has_message, _) =
             run_disk_read(|| self.run_phases(buffer)).map_err(DamagedRow::to_sole_member_error)?;

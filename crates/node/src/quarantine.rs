@@ -7,6 +7,7 @@ use std::fs::{self, DirEntry};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use tidegate_log::is_sole_voter;
 use tidegate_store::file::{FileFormat, create_directory, read_file, sync_directory, write_file};
 
 /// The prefixes of the directories in which a node sets unusable files aside.
@@ -56,17 +57,6 @@ pub(crate) fn list_quarantines(directory: &Path) -> io::Result<Vec<DirEntry>> {
     Ok(quarantines)
 }
 
-/// Removes the content of `directory`, which may be a mount point or a symbolic link.
-pub(crate) fn clear_directory(directory: &Path) -> io::Result<()> {
-    for entry in list_entries(directory)? {
-        match entry.file_type()?.is_dir() {
-            true => fs::remove_dir_all(entry.path())?,
-            false => fs::remove_file(entry.path())?,
-        }
-    }
-    Ok(())
-}
-
 /// Moves the log and the rows of `data_directory` into the new quarantine `quarantine_name`.
 pub(crate) fn move_log_and_rows(data_directory: &Path, quarantine_name: &str) -> io::Result<()> {
     let path = data_directory.join(PENDING_FILE_NAME);
@@ -75,7 +65,24 @@ pub(crate) fn move_log_and_rows(data_directory: &Path, quarantine_name: &str) ->
 }
 
 /// Completes an interrupted [`move_log_and_rows`]. Call it before the log or the rows are opened.
-pub(crate) fn finish_pending_move(data_directory: &Path) -> io::Result<()> {
+///
+/// Release 0.3.0 ignores a pending move, and can have made the node the only voter since.
+pub(crate) fn resume_pending_move(data_directory: &Path) -> io::Result<()> {
+    let (path, log_directory) = (
+        data_directory.join(PENDING_FILE_NAME),
+        data_directory.join("log"),
+    );
+    if fs::exists(&path)? && is_sole_voter(&log_directory)? {
+        let message = format!(
+            "{path:?} would discard the log and the rows of the cluster's only voter; \
+             remove that file to keep them"
+        );
+        return Err(io::Error::new(ErrorKind::InvalidData, message));
+    }
+    finish_pending_move(data_directory)
+}
+
+fn finish_pending_move(data_directory: &Path) -> io::Result<()> {
     let path = data_directory.join(PENDING_FILE_NAME);
     if !fs::exists(&path)? {
         return Ok(());
@@ -171,12 +178,27 @@ mod tests {
         fs::create_dir_all(&target).unwrap();
         move_log_and_rows(&data_directory, "corrupt-0").unwrap_err();
         fs::remove_dir(&target).unwrap();
-        finish_pending_move(&data_directory).unwrap();
+        resume_pending_move(&data_directory).unwrap();
         assert_eq!(fs::read(target).unwrap(), b"rows");
 
         let new_path = data_directory.join("rows/new");
         fs::write(&new_path, []).unwrap();
-        finish_pending_move(&data_directory).unwrap();
+        resume_pending_move(&data_directory).unwrap();
         assert!(new_path.exists());
+    }
+
+    #[test]
+    fn a_pending_move_does_not_take_the_files_of_a_sole_voter() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_linked_directories(root.path());
+        write_file(
+            &directory.join(PENDING_FILE_NAME),
+            PENDING_FORMAT,
+            b"corrupt-0",
+        )
+        .unwrap();
+        fs::write(directory.join("log/sole-voter"), []).unwrap();
+        resume_pending_move(&directory).unwrap_err();
+        assert!(directory.join("log/file").exists() && directory.join("rows/file").exists());
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::NodeConfig;
 use crate::gate::GateSource;
-use crate::quarantine::{finish_pending_move, move_log_and_rows};
+use crate::quarantine::{move_log_and_rows, resume_pending_move};
 use crate::reads::VersionTimestamp;
 use crate::repair::Repairs;
 use crate::space::{DiskUsage, measure_memory};
@@ -51,7 +51,7 @@ impl Replica {
         let _ = DiskUsage::measure(directory).update_reserve(directory);
         // An interrupted state transfer and the log are applied before the monitor runs.
         tidegate_store::disk::set_cache_bytes(measure_memory(None).get_free_bytes());
-        finish_pending_move(directory)?;
+        resume_pending_move(directory)?;
         let (store, writer) = open_store(config, progress)?;
         check_log_exists(config, &store, &required_version)?;
         store.set_counting_start(counting_start);

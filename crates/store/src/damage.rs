@@ -5,8 +5,9 @@
 //!    the damaged vector or long strings. The content checksum, which is in memory, proves the result.
 //! 3. The table reads the row from the heap again, and the next checkpoint writes it elsewhere.
 //!
-//! A reader that cannot fail waits for steps 2 and 3, or else for a write that replaces or deletes the
-//! row. If the damaged content exists nowhere, it [restarts the process](crate::request_restart):
+//! A reader that cannot fail waits for steps 2 and 3. If the damaged content exists nowhere, an index
+//! gets a [substitute](DamageHandling). Any other reader waits for a write that replaces or deletes the
+//! row, and [restarts the process](crate::request_restart):
 //!
 //! | The version | Before the restart | The next start |
 //! |---|---|---|
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use tidegate_core::CollectionId;
 use tidegate_filter::elision::restore_long_strings;
 
-use crate::disk::compute_checksum;
+use crate::disk::{DamageHandling, compute_checksum, create_substitute, get_damage_handling};
 use crate::table::Redirection;
 use crate::verification::write_marker;
 use crate::{Row, Slot, Store, TableView, request_restart};
@@ -50,8 +51,9 @@ pub type VersionContent = (Vec<u8>, String);
 /// Fetches the version `row` of a collection from another replica, or else a later version. It may
 /// block, and must read only the row's id, commit timestamp and checksum.
 ///
-/// These error kinds have a meaning: `NotFound` if no peer has the row, `NotConnected` if a later
-/// call may succeed, and `Interrupted` if the node is stopping.
+/// These error kinds have a meaning: `NotFound` if no peer has the row, `InvalidData` if those that
+/// have it cannot read it either, `NotConnected` if a later call may succeed, and `Interrupted` if the
+/// node is stopping.
 pub type VersionSource =
     Box<dyn Fn(CollectionId, &Row<'_>) -> io::Result<VersionContent> + Send + Sync>;
 
@@ -93,18 +95,22 @@ pub(crate) fn report_damage(address: usize) {
     }
 }
 
-/// Returns what the damaged `mapped_bytes` held when they had `checksum`. Calls [`request_restart`]
-/// if they exist nowhere, or if the node stops first.
+/// Returns what the damaged `mapped_bytes` held when they had `checksum`. If they exist nowhere, it
+/// follows the thread's [`DamageHandling`]. Calls [`request_restart`] if the node stops first.
 #[cold]
 pub(crate) fn recover_bytes(mapped_bytes: &[u8], checksum: u32) -> Vec<u8> {
     let address = mapped_bytes.as_ptr().addr();
+    let may_substitute = get_damage_handling() != DamageHandling::Wait;
     list_stores()
         .iter()
-        .for_each(|store| store.wait_for_repair(address));
+        .for_each(|store| store.wait_for_repair(address, may_substitute));
     let is_field =
         |field: &&(usize, Vec<u8>)| field.0 == address && compute_checksum(&field.1) == checksum;
     if let Some((_, bytes)) = REPAIRED_FIELDS.lock().iter().find(is_field) {
         return bytes.clone();
+    }
+    if may_substitute {
+        return create_substitute(mapped_bytes.len());
     }
     for store in list_stores()
         .iter()
@@ -152,8 +158,9 @@ impl Store {
             .any(|table| table.slots.has_file_at(address))
     }
 
-    /// Returns once no live row has a damaged field at the mapped `address`.
-    fn wait_for_repair(&self, address: usize) {
+    /// Returns once no live row has a damaged field at the mapped `address`, or, if the caller
+    /// `may_substitute` it, once no peer turns out to have it.
+    fn wait_for_repair(&self, address: usize, may_substitute: bool) {
         let mut waiter = None;
         let (mut stalled_timestamp, mut stalled_attempt_count) = (self.get_applied_timestamp(), 0);
         while let Err(error) = self.repair_address(address) {
@@ -168,7 +175,10 @@ impl Store {
             }
             stalled_attempt_count += 1;
             match error.kind() {
-                io::ErrorKind::NotConnected => {}
+                io::ErrorKind::NotFound | io::ErrorKind::InvalidData if may_substitute => {
+                    return tracing::error!(%error, "a row stays damaged");
+                }
+                io::ErrorKind::NotConnected | io::ErrorKind::InvalidData => {}
                 io::ErrorKind::NotFound if stalled_attempt_count <= MAX_STALLED_ATTEMPT_COUNT => {}
                 io::ErrorKind::Interrupted => {
                     request_restart(format!("a row checkpoint file is damaged: {error}"))

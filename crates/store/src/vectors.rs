@@ -9,7 +9,10 @@ use std::sync::atomic::Ordering;
 
 use tidegate_kernels::{ExactQuery, prefetch_address, prefetch_ahead};
 
-use crate::disk::{BACKGROUND_BATCH_LENGTH, StoredBytes, read_in_batch, should_read_in_batches};
+use crate::disk::{
+    BACKGROUND_BATCH_LENGTH, DamageHandling, StoredBytes, get_damage_handling,
+    get_substitute_count, read_in_batch, should_read_in_batches,
+};
 use crate::{Slot, StoredVector, TableView, has_external_vectors};
 
 /// The slots of a scan whose disk reads overlap.
@@ -101,7 +104,14 @@ impl<'a> TableView<'a> {
     /// Returns the vector of a readable `slot`. It overlaps no loads.
     #[inline]
     pub fn read_vector(self, slot: Slot) -> Option<Cow<'a, [f32]>> {
-        Some(self.find_vector(slot)?.read())
+        let substitute_count = get_substitute_count();
+        let vector = self.find_vector(slot)?.read();
+        if get_substitute_count() != substitute_count
+            && get_damage_handling() == DamageHandling::RecordedSubstitute
+        {
+            self.record_substitution(slot);
+        }
+        Some(vector)
     }
 
     /// Returns whether a recent read of this table has needed the disk.

@@ -19,6 +19,7 @@ use tidegate_core::command::Upsert;
 use tidegate_core::validation::quote;
 use tidegate_filter::elision::{MAX_SHORT_STRING_BYTES, elide_long_strings, restore_with_fallback};
 
+use crate::disk::PLACEHOLDER_BYTE;
 use crate::file::{create_corruption_error, sync_directory};
 use crate::parallel::map_in_parallel;
 use crate::pins::PinRegistry;
@@ -113,8 +114,6 @@ impl TableView<'_> {
 
     /// Returns the intact fields of `slot`, and a placeholder for a damaged vector or long string.
     fn create_replacement(self, slot: Slot) -> VersionContent {
-        /// A small positive component in float16 and in float32, so the vector suits every metric.
-        const PLACEHOLDER_BYTE: u8 = 0x3c;
         let row = self.get_row(slot).expect("the slot is visible");
         let [vector, attributes] = self.slots.read_fields(slot, &row);
         let attributes = attributes

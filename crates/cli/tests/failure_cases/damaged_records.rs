@@ -132,7 +132,7 @@ async fn a_node_waits_for_its_peers_and_repairs_records_whose_rows_they_have_upd
 #[tokio::test]
 async fn a_node_recovers_when_its_index_needs_a_record_that_the_peers_have_overwritten()
 -> Result<()> {
-    check_recovery(&[build_overwrites()], 1).await
+    check_recovery(&[build_overwrites()], 0).await
 }
 
 #[tokio::test]
@@ -265,12 +265,12 @@ async fn a_single_node_refuses_writes_that_need_damaged_rows_and_recovers_after_
 
     let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
     client.write(json!({"deletes": ids})).await?;
-    wait_for_log(&fixture, "restarting the process").await?;
     let search = json!({"vector": vec![1; LONG_DIMENSION], "k": 5, "consistency": "strong"});
     let response = client
         .call_until_success(Method::POST, "/search", search)
         .await?;
     assert_eq!(get_array(&response, "hits").len(), 1);
+    assert!(!fixture.cluster.nodes[0].read_log().contains("restarting"));
     Ok(())
 }
 
@@ -299,7 +299,8 @@ async fn the_refusal_of_a_write_that_needs_a_damaged_row_has_a_token_and_is_fina
     }
     let ids = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
     client.write(json!({"deletes": ids})).await?;
-    wait_for_log(&fixture, "restarting the process").await?;
+    fixture.cluster.nodes[0].kill().await?;
+    fixture.recover().await?;
     client.write(build_overwrites()).await?;
     for write in &writes {
         check_refusal(write).await?;

@@ -10,7 +10,8 @@ use tidegate_store::Snapshot;
 use tidegate_store::file::TEMPORARY_SUFFIX;
 
 use super::{
-    SaveReason, SaveRequest, TEXT_EXTENSION, VECTOR_EXTENSION, parse_collection_id, remove_path,
+    SaveReason, SaveRequest, TEXT_EXTENSION, VECTOR_EXTENSION, list_index_files,
+    parse_collection_id, remove_path,
 };
 use crate::IndexSet;
 use crate::engine_state::EngineState;
@@ -79,6 +80,8 @@ fn save_collection(
 
 /// Pins the newest rows, or fails with [`io::ErrorKind::Interrupted`] if `index` no longer follows the
 /// collection `id`. Expired rows are not removed from such an index, and other rows reuse their slots.
+///
+/// It also fails while a live row is substituted, which a loaded index would not know.
 fn pin_snapshot(
     engine: &EngineState,
     pipeline: &Pipeline,
@@ -88,7 +91,7 @@ fn pin_snapshot(
     // The checks follow the pin, so that they cover every slot that was reused before it.
     let snapshot = engine.store.pin_latest();
     let is_current = pipeline.subscription.pin_retained().is_some()
-        && snapshot.get_table(id).is_some()
+        && (snapshot.get_table(id)).is_some_and(|table| table.list_substituted_slots().is_empty())
         && (pipeline.feed.collections.load().get(&id))
             .is_some_and(|indexes| indexes.iter().any(|other| std::ptr::addr_eq(other, index)));
     is_current
@@ -143,13 +146,7 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
 fn remove_orphaned_files(engine: &EngineState) -> io::Result<()> {
     let _file_guard = engine.file_lock.lock();
     let snapshot = engine.store.pin_latest();
-    let entries = match std::fs::read_dir(&engine.context.directory) {
-        // An engine that started on a full disk has no directory.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        entries => entries?,
-    };
-    for entry in entries {
-        let path = entry?.path();
+    for path in list_index_files(&engine.context.directory)? {
         let extension = path.extension().unwrap_or_default().to_string_lossy();
         let is_vector_file =
             extension.starts_with(VECTOR_EXTENSION) || extension == super::rebuilds::EXTENSION;

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
 use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
-use tidegate_store::file::{create_directory, sync_directory};
+use tidegate_store::file::{TEMPORARY_SUFFIX, create_directory, sync_directory};
 use tidegate_store::{Slot, Snapshot, TableView};
 
 use self::erasure::Erasure;
@@ -45,6 +45,39 @@ pub(crate) fn get_path(directory: &Path, id: CollectionId, extension: &str) -> P
 fn parse_collection_id(path: &Path) -> Option<CollectionId> {
     let number = path.file_stem()?.to_str()?.parse().ok()?;
     Some(CollectionId(Timestamp(number)))
+}
+
+fn is_index_file(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(&name);
+    let name = Path::new(name.strip_suffix(parts::DIRECTORY_SUFFIX).unwrap_or(name));
+    let extensions = [
+        VECTOR_EXTENSION,
+        ATTRIBUTE_EXTENSION,
+        TEXT_EXTENSION,
+        rebuilds::EXTENSION,
+    ];
+    parse_collection_id(name).is_some()
+        && extensions
+            .iter()
+            .any(|extension| name.extension() == Some(extension.as_ref()))
+}
+
+/// Returns the engine's entries of `directory`, which can be a link to one that has other files too.
+fn list_index_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(directory) {
+        // An engine that started on a full disk has no directory.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let paths = entries.map(|entry| Ok(entry?.path()));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| is_index_file(path));
+    Ok(paths)
+}
+
+pub(crate) fn remove_all_files(directory: &Path) -> io::Result<()> {
+    (list_index_files(directory)?.iter()).try_for_each(|path| remove_path(path))
 }
 
 /// Returns when the image with the header at `path` was saved, if that is readable.
@@ -296,6 +329,8 @@ impl ImageFiles {
         }
         let first_timestamp = writer.snapshot.get_timestamp();
         index.save(&mut writer)?;
+        // The indexer can have substituted a row since the last pin.
+        (request.pin_snapshot)()?;
         let mut header = writer.header;
         header.base.later_save_count += 1;
         if writer.unsaved_slots.is_none() {

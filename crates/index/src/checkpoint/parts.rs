@@ -23,6 +23,7 @@ const FORMAT: FileFormat = FileFormat {
     magic: *b"TGIDXPRT",
     version: 1,
 };
+pub(super) const DIRECTORY_SUFFIX: &str = "-parts";
 /// The rows whose identities are handled between two yields.
 pub(super) const STEP_ROW_COUNT: usize = 1 << 12;
 const WRITTEN_CHUNK_BYTES: usize = 256 << 10;
@@ -35,7 +36,7 @@ pub(super) type RowIdentity = [u64; 2];
 /// Returns the directory of the parts that the header at `header_path` lists.
 pub(super) fn get_directory(header_path: &Path) -> PathBuf {
     let mut path = header_path.to_owned();
-    path.as_mut_os_string().push("-parts");
+    path.as_mut_os_string().push(DIRECTORY_SUFFIX);
     path
 }
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidegate_core::{IndexKind, Timestamp};
 use tidegate_filter::Filter;
+use tidegate_store::disk::try_background_read;
 use tidegate_store::{Slot, TableView};
 
 use self::demand::{Demand, compute_shape};
@@ -124,6 +125,14 @@ struct Request {
     filter: Arc<Filter>,
     match_count: usize,
     attributes: Arc<TrackedIndex<ManagedAttributeIndex>>,
+}
+
+/// Returns whether `slot` passes `filter`, or `None` if that needs a damaged string. Searches then
+/// test the row themselves.
+fn test_row(table: TableView<'_>, slot: Slot, filter: &Filter) -> Option<bool> {
+    try_background_read(|| is_match(table, slot, filter))
+        .inspect_err(|_| table.record_substitution(slot))
+        .ok()
 }
 
 type IndexMap = FxHashMap<Arc<Filter>, Arc<PartialIndex>>;
@@ -240,13 +249,13 @@ impl PartialIndexes {
     }
 
     pub fn insert(&self, slots: &[Slot], table: TableView<'_>) {
-        self.distribute_rows(slots, table, |subset, slots| {
+        self.distribute_rows(slots, table, false, |subset, slots| {
             subset.insert(slots, UpdateContext::new(&table))
         });
     }
 
     pub fn remove(&self, slots: &[Slot], table: TableView<'_>) {
-        self.distribute_rows(slots, table, |subset, slots| {
+        self.distribute_rows(slots, table, true, |subset, slots| {
             subset.remove(slots, UpdateContext::new(&table))
         });
     }
@@ -257,6 +266,7 @@ impl PartialIndexes {
         &self,
         slots: &[Slot],
         table: TableView<'_>,
+        includes_damaged_rows: bool,
         update: impl Fn(&SubsetIndex, &[Slot]),
     ) {
         let indexes = self.indexes.load();
@@ -278,7 +288,9 @@ impl PartialIndexes {
                     selection.visit_lists(&mut |list| matching_slots.extend(list.get_slots()))
                 }
             }
-            matching_slots.retain(|&slot| is_match(table, slot, &index.filter));
+            matching_slots.retain(|&slot| {
+                test_row(table, slot, &index.filter).unwrap_or(includes_damaged_rows)
+            });
             if !matching_slots.is_empty() {
                 update(&index.subset, &matching_slots);
                 index
@@ -306,7 +318,7 @@ impl PartialIndexes {
                 .collect();
             let rows = table
                 .read_rows(slots.into_iter())
-                .filter(|(_, row)| row.attributes.matches(&index.filter));
+                .filter(|&(slot, _)| test_row(table, slot, &index.filter) == Some(true));
             index.subset.insert(
                 &rows.map(|(slot, _)| slot).collect::<Vec<_>>(),
                 UpdateContext::new(&table),

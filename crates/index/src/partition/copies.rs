@@ -3,6 +3,8 @@
 //! Such rows form a *copy set*. Its first member, the *owner*, holds the locations and the hash, and
 //! the entries name the set instead of a slot. So copies neither fill lists nor crowd out candidates.
 
+use std::borrow::Cow;
+
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tidegate_store::Slot;
@@ -11,7 +13,7 @@ use super::exact_matches::VectorHash;
 use super::layer::Location;
 use super::writer::Writer;
 use crate::slot_filter::SlotFilter;
-use crate::vector_index::Reranker;
+use crate::vector_index::{Reranker, VectorSource};
 
 /// Marks an item that is the number of a copy set. Slots are below it.
 pub(super) const COPY_SET_FLAG: u32 = 1 << 31;
@@ -35,6 +37,22 @@ impl CopySets {
 
     pub fn list_members(&self) -> Vec<u32> {
         self.0.read().concat()
+    }
+
+    /// Returns the vector of an intact member of the set of `owner`, whose own is damaged. A
+    /// substitute would move the entries of all members.
+    #[cold]
+    pub fn read_intact_copy<'a>(
+        &self,
+        owner: u32,
+        source: &'a dyn VectorSource,
+    ) -> Option<Cow<'a, [f32]>> {
+        let is_owned = |members: &&Vec<u32>| members.first() == Some(&owner);
+        let members = self.0.read().iter().find(is_owned)?.clone();
+        members[1..].iter().find_map(|&member| {
+            let vector = source.read_vector(Slot(member));
+            (!source.is_substituted(Slot(member))).then_some(vector)
+        })
     }
 
     /// Submits the members of the set `item` that pass `filter`, until no other can enter the result.
@@ -169,5 +187,39 @@ impl Writer<'_> {
                 .slot_hashes
                 .move_hash(&self.tree.exact_matches, slot, moved_slot);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::Metric;
+
+    use super::*;
+    use crate::partition::PartitionIndex;
+    use crate::vector_index::{UpdateContext, VectorIndex};
+
+    /// Has equal vectors, except for a substitute in the given slot.
+    struct EqualVectors(Option<Slot>);
+
+    impl VectorSource for EqualVectors {
+        fn read_vector(&self, slot: Slot) -> Cow<'_, [f32]> {
+            vec![if self.is_substituted(slot) { 0.5 } else { 1.0 }; 64].into()
+        }
+
+        fn is_substituted(&self, slot: Slot) -> bool {
+            self.0 == Some(slot)
+        }
+    }
+
+    #[test]
+    fn a_damaged_owner_is_placed_by_the_vector_of_its_copy() {
+        let (index, intact) = (PartitionIndex::new(64, Metric::L2), EqualVectors(None));
+        index.insert(&[Slot(0), Slot(1)], UpdateContext::new(&intact));
+        let tree = index.tree.load();
+        let owner = tree.copy_sets.get_owner(COPY_SET_FLAG).unwrap();
+        assert_eq!(
+            tree.load_vectors(&EqualVectors(Some(Slot(owner))), 0, &[owner]),
+            tree.load_vectors(&intact, 0, &[owner])
+        );
     }
 }

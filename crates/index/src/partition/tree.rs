@@ -113,7 +113,7 @@ impl Tree {
         items: &[u32],
         vectors: &mut [f32],
     ) {
-        let mut outputs = vectors.chunks_exact_mut(self.get_dimension());
+        let outputs = vectors.chunks_exact_mut(self.get_dimension());
         if level > 0 {
             let layer = &self.layers[level - 1];
             items
@@ -124,9 +124,13 @@ impl Tree {
                 .for_each(|(output, &list)| layer.get_centroid(list).read(output));
             return;
         }
-        let mut normalized = Vec::new();
+        let (mut normalized, mut outputs) = (Vec::new(), outputs.zip(items));
         source.read_vectors(Slot::from_numbers(items), &mut |vector| {
-            let output = outputs.next().expect("each item has an output");
+            let (output, &slot) = outputs.next().expect("each item has an output");
+            let copy = (source.is_substituted(Slot(slot)))
+                .then(|| self.copy_sets.read_intact_copy(slot, source))
+                .flatten();
+            let vector = copy.as_deref().unwrap_or(vector);
             let vector = if self.metric == Metric::Cosine {
                 // Normalizing before rotating, as searches do, gives equal vectors equal hashes.
                 vector.clone_into(&mut normalized);

@@ -6,7 +6,7 @@ use tidegate_store::Slot;
 use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
 use super::match_count::get_max_exact_match_count;
-use super::top_hits::TopHits;
+use super::top_hits::{TopHits, is_match};
 use crate::attribute::AttributeReader;
 use crate::calibration::model::SearchRule;
 use crate::collection::CollectionIndexes;
@@ -91,6 +91,18 @@ pub(crate) struct Planner<'a> {
 impl Planner<'_> {
     /// Fills `hits` with min(k, matching rows) rows.
     pub fn search(&self, hits: &mut TopHits<'_>) {
+        self.search_indexes(hits);
+        // No index proposes these rows, so the read must fail while they are damaged. They are listed
+        // last, because the indexer can move one during the search.
+        let (table, filter) = (hits.criteria.table, hits.criteria.filter);
+        let mut slots = table.list_substituted_slots();
+        if !slots.is_empty() {
+            slots.retain(|&slot| filter.is_none_or(|filter| is_match(table, slot, filter)));
+            hits.rerank(&slots);
+        }
+    }
+
+    fn search_indexes(&self, hits: &mut TopHits<'_>) {
         let watermark = hits.criteria.table.get_timestamp();
         let filter = hits.criteria.filter;
         let tail = self.vectors.as_ref().map_or_else(Vec::new, |(indexes, _)| {

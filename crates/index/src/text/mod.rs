@@ -6,9 +6,11 @@
 mod tail;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 use tidegate_core::Timestamp;
@@ -16,7 +18,8 @@ use tidegate_core::preemption::{Cancelled, yield_thread};
 use tidegate_filter::json::JsonText;
 use tidegate_filter::path::find_values;
 use tidegate_scheduler::yield_cpu;
-use tidegate_store::{Collection, Slot, TableView};
+use tidegate_store::disk::try_background_read;
+use tidegate_store::{Collection, Row, Slot, TableView};
 use tidegate_text::{Document, Segment, TermSet, TextIndex, TextReader};
 
 use self::tail::TailCache;
@@ -35,6 +38,8 @@ pub(crate) struct ManagedTextIndex {
     pub index: TextIndex,
     pub attribute_names: Vec<String>,
     tail_cache: TailCache,
+    /// The rows that have an empty document, because their strings were damaged. They stay in the tail.
+    damaged_slots: RwLock<BTreeSet<Slot>>,
     context: Arc<EngineContext>,
 }
 
@@ -44,6 +49,7 @@ impl ManagedTextIndex {
             index: TextIndex::new(context.options.max_merge_bytes),
             attribute_names: collection.text_attributes.clone(),
             tail_cache: TailCache::default(),
+            damaged_slots: RwLock::default(),
             context: Arc::clone(context),
         }
     }
@@ -58,16 +64,34 @@ impl ManagedTextIndex {
         }
         Document::new(self.index.get_hash_seed(), strings)
     }
+
+    fn create_document(&self, table: TableView<'_>, slot: Slot, row: &Row<'_>) -> Document {
+        let attributes = try_background_read(|| row.attributes.read()).unwrap_or_else(|_| {
+            table.record_substitution(slot);
+            self.damaged_slots.write().insert(slot);
+            "{}".into()
+        });
+        self.tokenize_row(&attributes)
+    }
 }
 
 impl TrackedIndex<ManagedTextIndex> {
+    /// Returns a superset of the rows at `watermark` whose terms the segments lack.
+    fn list_tail_slots(&self, watermark: Timestamp) -> Vec<Slot> {
+        let mut slots = self.backlog.copy_tail(watermark);
+        let damaged_slots = self.structure.damaged_slots.read();
+        slots.retain(|slot| !damaged_slots.contains(slot));
+        slots.extend(&*damaged_slots);
+        slots
+    }
+
     /// Returns a reader that has every visible row of `table`, which the index must cover. Its
     /// statistics count each of them once, and no row that was committed later.
     pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
         let ManagedTextIndex {
             index, tail_cache, ..
         } = &self.structure;
-        let mut slots = self.backlog.copy_tail(table.get_timestamp());
+        let mut slots = self.list_tail_slots(table.get_timestamp());
         slots.retain(|&slot| table.is_visible(slot));
         let rows = Vec::from_iter(table.read_rows(slots.into_iter()));
         let mut tail = Vec::with_capacity(rows.len());
@@ -117,7 +141,7 @@ impl TrackedIndex<ManagedTextIndex> {
         if !is_indexed || floor == Timestamp::MAX || watermark < floor {
             return None;
         }
-        let mut slots = self.backlog.copy_tail(watermark);
+        let mut slots = self.list_tail_slots(watermark);
         let reader = self.structure.index.open_reader(Vec::new());
         (reader.get_max_match_count(terms) <= max_count).then(|| {
             slots.extend_from_slice(Slot::from_numbers(&reader.find_matches(terms)));
@@ -197,7 +221,7 @@ impl DerivedIndex for ManagedTextIndex {
             let rows = Vec::from_iter(table.read_rows_with_attributes(slots.iter().copied()));
             let documents = rows.iter().zip(self.tail_cache.find_documents(&rows)).map(
                 |((slot, row), cached)| {
-                    let tokenize = || Arc::new(self.tokenize_row(&row.attributes.read()));
+                    let tokenize = || Arc::new(self.create_document(table, *slot, row));
                     (slot.0, cached.unwrap_or_else(tokenize))
                 },
             );
@@ -225,6 +249,8 @@ impl DerivedIndex for ManagedTextIndex {
 
     fn remove(&self, slots: &[Slot], _table: TableView<'_>, _thread_pool: Option<&ThreadPool>) {
         self.index.remove(slots.iter().map(|slot| slot.0));
+        let damaged_slots = &mut *self.damaged_slots.write();
+        slots.iter().for_each(|slot| _ = damaged_slots.remove(slot));
     }
 
     fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {

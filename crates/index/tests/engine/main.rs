@@ -3,6 +3,7 @@
 mod cancellation;
 mod collisions;
 mod concurrency;
+mod damage;
 mod disk_reads;
 mod filters;
 mod fixture;

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidegate_core::{ClusterVersion, Timestamp};
-use tidegate_store::difference::{VersionId, find_live_version};
+use tidegate_store::difference::{DAMAGED_VERSION_MESSAGE, VersionId, find_live_version};
 use tidegate_store::{VersionContent, VersionSource};
 
 use super::DifferenceRequest;
@@ -66,17 +66,23 @@ async fn fetch_version(
         find_live_version(&rows, id).map_err(io::Error::other)
     }));
     let (mut later_versions, mut cause) = (Vec::new(), "the members are not known yet".to_owned());
+    let mut kind = io::ErrorKind::NotConnected;
     while let Some(response) = responses.next().await {
         match response {
             Ok(Some((commit_timestamp, content))) if commit_timestamp == timestamp => {
                 return Ok(content);
             }
             Ok(later_version) => later_versions.push(later_version),
-            Err(error) => cause = format!("no peer can serve it: {error}"),
+            Err(error) => {
+                cause = format!("no peer can serve it: {error}");
+                if cause.contains(DAMAGED_VERSION_MESSAGE) {
+                    kind = io::ErrorKind::InvalidData;
+                }
+            }
         }
     }
     if later_versions.is_empty() {
-        return Err(io::Error::new(io::ErrorKind::NotConnected, cause));
+        return Err(io::Error::new(kind, cause));
     }
     let (_, content) = (later_versions.into_iter().flatten().min())
         .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the peers have deleted it"))?;

@@ -75,13 +75,13 @@ impl ShardWriter {
             opened => opened?,
         };
         // The log nodes may have reclaimed a damaged version, so the copy is replaced, not repaired.
-        // The indexer cannot skip a row, and must not be the first to find the damage.
         store.verify_records()?;
         let damage = Arc::new(Notify::new());
         let damage_sender = Arc::clone(&damage);
         store.start_scrubbing(Box::new(move |_, _| {
             damage_sender.notify_one();
-            Err(io::Error::other("the copy of the shard will be replaced"))
+            let message = "the copy of the shard will be replaced";
+            Err(io::Error::new(io::ErrorKind::NotFound, message))
         }))?;
         let index_directory = config.directory.join("indexes");
         let (provenance, overlap) = match store.get_checkpoint() {

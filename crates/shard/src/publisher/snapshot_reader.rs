@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse, SnapshotPage};
 use tidegate_store::difference::append_record;
+use tidegate_store::disk::{DamagedRow, try_background_read};
 use tidegate_store::{Slot, Snapshot, TableView};
 
 use super::assignment::{LayoutAssignment, SLOTS_PER_BLOCK, TableAssignment};
@@ -130,11 +131,12 @@ impl SnapshotReader {
         })
     }
 
-    /// Returns a page of about `page_bytes`. The last one has `has_more` unset.
-    pub fn read_page(&mut self, page_bytes: usize) -> PullChangesResponse {
+    /// Returns a page of about `page_bytes`. The last one has `has_more` unset. After an error, the
+    /// reader must be dropped.
+    pub fn read_page(&mut self, page_bytes: usize) -> Result<PullChangesResponse, DamagedRow> {
         if self.listing_position.0 < self.tables.len() {
             self.list_rows();
-            return self.create_response(SnapshotPage::default());
+            return Ok(self.create_response(SnapshotPage::default()));
         }
         let snapshot_timestamp = self.snapshot.get_timestamp();
         let tables: Vec<_> = self.snapshot.list_tables().collect();
@@ -153,7 +155,9 @@ impl SnapshotReader {
                     retained_fingerprints.push(row.compute_fingerprint())
                 }
                 Timestamp::MAX => append_record(&mut retained_rows, &(collection, row.id)),
-                _ => row.visit_change(collection, |change| append_record(&mut changes, change)),
+                _ => try_background_read(|| {
+                    row.visit_change(collection, |change| append_record(&mut changes, change))
+                })?,
             }
             self.sent_count += 1;
             let size_bytes =
@@ -194,13 +198,13 @@ impl SnapshotReader {
             );
             bytes.into()
         });
-        PullChangesResponse {
+        Ok(PullChangesResponse {
             overlap_changes: overlap_changes.collect(),
             changes: vec![changes.into()],
             timestamp: timestamp.0,
             has_more: timestamp != snapshot_timestamp,
             ..self.create_response(page)
-        }
+        })
     }
 
     fn create_response(&self, page: SnapshotPage) -> PullChangesResponse {

@@ -75,6 +75,7 @@ impl Snapshots {
             (transfer.reader.read_page(page_bytes), transfer)
         });
         let (response, transfer) = task.await.map_err(|_| create_error())?;
+        let response = response.map_err(|_| Error::unavailable("a row of the shard is damaged"))?;
         Ok(self.add_cursor(response, transfer))
     }
 

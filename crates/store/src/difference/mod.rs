@@ -34,6 +34,6 @@ pub use self::header::{HeaderId, SourceState};
 pub use self::listing::{Cursor, ListedVersion, Page, PageDifference};
 pub use self::spool::Spool;
 pub use self::versions::{
-    VersionBatch, VersionId, compute_fingerprint, find_live_version, read_live_version,
-    read_versions,
+    DAMAGED_VERSION_MESSAGE, VersionBatch, VersionId, compute_fingerprint, find_live_version,
+    read_live_version, read_versions,
 };

@@ -15,6 +15,9 @@ use crate::disk::run_disk_read;
 use crate::table::PREFETCH_GROUP_SIZE;
 use crate::{Effect, ResolvedChange, Row, Snapshot, VersionContent};
 
+/// The message with which [`read_live_version`] fails for a damaged row. Peers match it.
+pub const DAMAGED_VERSION_MESSAGE: &str = "the row is damaged on this node too";
+
 /// Names a row version on every replica. Ids sort in commit order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct VersionId {
@@ -139,7 +142,7 @@ pub fn read_live_version(snapshot: &Snapshot, version: VersionId) -> Result<Vec<
     }
     let mut bytes = Vec::new();
     run_disk_read(|| append_versions(snapshot, &[version], |_, _| true, &mut bytes))
-        .map_err(|_| Error::unavailable("the row is damaged on this node too"))?;
+        .map_err(|_| Error::unavailable(DAMAGED_VERSION_MESSAGE))?;
     Ok(bytes)
 }
 

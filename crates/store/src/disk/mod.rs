@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | is in [`run_cached_read`], as a socket thread is | cancel the read | fail the read |
 //! | is in [`run_disk_read`] | are read in batches into its buffer | fail the read |
-//! | serves no request | are read ahead into the page cache, or in a background batch | are [repaired](crate::damage) |
+//! | serves no request | are read ahead into the page cache, or in a background batch | are [repaired](crate::damage), or else see [`DamageHandling`] |
 //!
 //! A reader announces the bytes that it will need by prefetching them. Its first access then reads
 //! all announced pages with one system call. See `journal/decisions/rows/cold-reads.md`.
@@ -21,6 +21,7 @@ mod pages;
 mod read_ahead;
 mod scope;
 mod stored_bytes;
+mod substitution;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -36,3 +37,7 @@ pub use scope::{
     run_cached_read, run_disk_read,
 };
 pub(crate) use stored_bytes::{StoredBytes, compute_checksum};
+pub use substitution::{DamageHandling, set_damage_handling, try_background_read};
+pub(crate) use substitution::{
+    PLACEHOLDER_BYTE, create_substitute, get_damage_handling, get_substitute_count,
+};

@@ -10,6 +10,7 @@ mod row_counts;
 mod slots;
 mod stored_attributes;
 mod stored_vector;
+mod substituted_rows;
 mod writer;
 
 use std::sync::Arc;
@@ -81,6 +82,7 @@ pub(crate) struct Table {
     newest_commit_timestamp: AtomicU64,
     /// The coming reads that are expected to need the disk.
     pub cold_read_count: AtomicU32,
+    substituted_rows: substituted_rows::SubstitutedRows,
 }
 
 impl Table {

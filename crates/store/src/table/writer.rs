@@ -101,6 +101,7 @@ impl TableWriter {
                 reclamation_count: 0.into(),
                 newest_commit_timestamp: 0.into(),
                 cold_read_count: 0.into(),
+                substituted_rows: Default::default(),
             }),
             slots,
             id_index,

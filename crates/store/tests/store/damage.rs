@@ -258,3 +258,35 @@ fn a_reader_outwaits_an_idle_writer_for_the_expiry_of_a_row_that_no_peer_has() {
     assert!(!directory.path().join("damaged").exists());
     check_restart(directory.path(), writer);
 }
+
+/// The CRC-32 of a record is in its row's entry, so a block of other intact records does not pass.
+#[test]
+fn a_misdirected_or_stale_block_fails_its_first_read() {
+    const BLOCK_BYTES: usize = 4096;
+    for (layout, is_stale) in LAYOUTS
+        .into_iter()
+        .flat_map(|layout| [(layout, true), (layout, false)])
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let (_, mut writer) = create_notes(directory.path(), ClusterVersion::V4, 40, layout);
+        let path = &list_paths(directory.path(), "records")[0];
+        let old_content = fs::read(path).unwrap();
+        let mut block = &old_content[BLOCK_BYTES..2 * BLOCK_BYTES];
+        if is_stale {
+            // The third version reuses the space of the first.
+            for version in [2, 3] {
+                drop(writer);
+                (_, writer) = open_store(directory.path());
+                upsert_notes(&mut writer, 0..40, version, layout);
+                writer.write_checkpoint(Vec::new()).unwrap();
+            }
+            block = &old_content[..BLOCK_BYTES];
+        }
+        drop(writer);
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(block, 0).unwrap();
+        let snapshot = open_store(directory.path()).0.pin_latest();
+        let result = tidegate_store::disk::run_disk_read(|| snapshot.compute_digest());
+        assert!(result.is_err(), "{layout:?}, {is_stale}");
+    }
+}
