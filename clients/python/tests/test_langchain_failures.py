@@ -1,13 +1,17 @@
 """The LangChain store reports failed writes, and says truly whether they may have applied."""
 
+import contextlib
+import functools
 from typing import Any
 
 import pytest
+from conftest import DIMENSION
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 
-from tidegate import Client, Session, TidegateError
+from tidegate import Client, ErrorCode, Session, TidegateError
 from tidegate import _messages_pb2 as messages
+from tidegate._encoding import _create_uuid7
 from tidegate.langchain import TidegateVectorStore
 
 
@@ -29,6 +33,7 @@ def test_refused_batch_leaves_no_row_that_the_error_denies(
     expected_row_count: int,
 ) -> None:
     monkeypatch.setattr("tidegate._bulk_load._MAX_BATCH_ROWS", 2)
+    monkeypatch.setattr("tidegate.langchain._MAX_WRITE_BYTES", 0)
     [node] = start_nodes(network, 7, URLS[:1])
     stored_ids: set[str] = set()
 
@@ -47,6 +52,50 @@ def test_refused_batch_leaves_no_row_that_the_error_denies(
             DeterministicFakeEmbedding(size=2), session=client.create_session()
         ).add_texts(["first", "second", "invalid"], ids=ids)
     assert (caught.value.code.value, len(stored_ids)) == (expected_code, expected_row_count)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "text_bytes", "is_atomic"),
+    [(10_000, 1, True), (10_001, 1, False), (540, 60_000, True), (560, 60_000, False)],
+)
+def test_add_that_fits_one_request_is_one_write(
+    network: Network, row_count: int, text_bytes: int, is_atomic: bool
+) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    with Client(URLS[0]) as client:
+        TidegateVectorStore(
+            DeterministicFakeEmbedding(size=2), session=client.create_session()
+        ).add_texts(["x" * text_bytes] * row_count)
+    row_counts = {write.upserts[0].id: len(write.upserts) for write in node.writes}
+    assert (len(row_counts) == 1, sum(row_counts.values())) == (is_atomic, row_count)
+
+
+@pytest.mark.parametrize("has_applied", [False, True])
+def test_large_add_with_an_unknown_outcome_applies_once(
+    session: Session, collection: str, monkeypatch: pytest.MonkeyPatch, has_applied: bool
+) -> None:
+    request_id, copies = _create_uuid7(), []
+    upsert = session.upsert
+
+    def delay_upsert(*arguments: Any, **options: Any) -> None:
+        copies.append(functools.partial(upsert, *arguments, **options, request_id=request_id))
+        if has_applied:
+            copies[0]()
+            session.delete(collection, ["0"], timeout_ms=TIMEOUT_MS)
+        error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, "scripted")
+        error.request_id = request_id
+        raise error
+
+    monkeypatch.setattr(session, "upsert", delay_upsert)
+    store = TidegateVectorStore(
+        DeterministicFakeEmbedding(size=DIMENSION), collection, session=session
+    )
+    ids = store.add_texts(["x" * 60_000] * 20, ids=range(20))
+    assert len(store.get_by_ids(ids)) == 20 - has_applied
+    store.delete(ids, timeout_ms=TIMEOUT_MS)
+    with contextlib.suppress(TidegateError):
+        copies[0]()
+    assert session.count(collection, consistency="strong", timeout_ms=TIMEOUT_MS).count == 0
 
 
 def test_delete_reports_the_missing_collection_of_a_condition(

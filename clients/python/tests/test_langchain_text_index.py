@@ -47,6 +47,8 @@ def test_first_document_keeps_other_text_attributes(
         elif request.HasField("create_collection"):
             if current_names is None:
                 current_names = concurrent_names or list(request.create_collection.text_attributes)
+            if list(request.create_collection.text_attributes) not in ([], current_names):
+                response.error.code = "ALREADY_EXISTS"
             stale_names = current_names
         elif request.HasField("update_collection"):
             stale_names = current_names = list(request.update_collection.text_attributes.names)

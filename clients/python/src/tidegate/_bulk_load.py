@@ -17,7 +17,7 @@ from tidegate._task import Context, Done, Task
 from tidegate._types import Attributes, RowId, WriteResult
 from tidegate._writes import create_write_call
 
-_BATCH_BYTES = 1 << 20
+BATCH_BYTES = 1 << 20
 _MAX_BATCH_ROWS = 4096
 _CONCURRENT_BATCHES = 4
 
@@ -158,7 +158,7 @@ def bulk_load(
             for text in encode_attribute_rows(attribute_list[start : start + _MAX_BATCH_ROWS]):
                 texts.append(text)
                 byte_count += vector_bytes + len(text)
-                if byte_count >= _BATCH_BYTES:
+                if byte_count >= BATCH_BYTES:
                     break
             end = start + len(texts)
             upserts = zip(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import math
 import sys
@@ -30,9 +31,11 @@ from tidegate import (
     TidegateError,
     VectorType,
 )
-from tidegate._bulk_load import PartialLoadError
+from tidegate._bulk_load import BATCH_BYTES, PartialLoadError
+from tidegate._call import MAX_REQUEST_BYTES
 from tidegate._encoding import check_id_sequence, check_order, convert_ids
 from tidegate._errors import create_argument_error
+from tidegate._json import encode_attribute_rows
 
 SearchMode: TypeAlias = Literal["vector", "text", "hybrid"]
 """Ranks documents by their embedding, by their words with BM25, or by both."""
@@ -42,6 +45,9 @@ _IDS_PER_REQUEST = 10_000
 _IDS_PER_GET = 3000
 """This many rows of the largest size fit one response."""
 _BATCH_TIMEOUT_MS = 60_000
+_MAX_WRITE_BYTES = MAX_REQUEST_BYTES - (256 << 10)
+"""Leaves room for the options, and for the field headers of `_IDS_PER_REQUEST` rows."""
+_UNSATISFIABLE_CONDITIONS = {"outcome-query": 2**64 - 1}
 
 
 @contextlib.contextmanager
@@ -68,6 +74,11 @@ def _fill_ids(ids: Iterable[RowId | None]) -> tuple[list[str], list[str]]:
     new_ids = {i: str(uuid.uuid4()) for i, id in enumerate(values) if id is None or id == ""}
     filled: list[Any] = [new_ids.get(index, id) for index, id in enumerate(values)]
     return convert_ids("ids", filled), list(new_ids.values())
+
+
+def _measure_rows(ids: list[str], component_count: int, attributes: list[dict[str, Any]]) -> int:
+    fields = itertools.chain(map(str.encode, ids), encode_attribute_rows(attributes))
+    return 4 * component_count + sum(map(len, fields))
 
 
 def _add_document_ids(documents: list[Document], arguments: dict[str, Any]) -> dict[str, Any]:
@@ -217,10 +228,11 @@ class TidegateVectorStore(VectorStore):
     ) -> list[str]:
         """Embed and upsert `texts`, and return their ids. A missing id is generated.
 
-        `batch_size` limits the texts in one call of the embedding model. `batch_timeout_ms` is that
-        of `Session.bulk_load`. As in LangChain's time-weighted retriever, which passes it on,
-        `current_time` is the default of the metadata `created_at` and `last_accessed_at`. Any
-        `kwargs` raise `TypeError`.
+        Up to 10,000 texts and 31 MiB are one atomic write. More texts, or those that do not arrive
+        in time, are a `Session.bulk_load`. `batch_timeout_ms` is the timeout of each write.
+        `batch_size` limits the texts in one call of the embedding model. As in LangChain's
+        time-weighted retriever, which passes it on, `current_time` is the default of the metadata
+        `created_at` and `last_accessed_at`. Any `kwargs` raise `TypeError`.
         """
         if kwargs:
             raise TypeError(f"unsupported keyword argument {min(kwargs)!r}")
@@ -245,6 +257,20 @@ class TidegateVectorStore(VectorStore):
         vectors = np.concatenate([self._embedding.embed_documents(batch) for batch in batches])
 
         def load_rows() -> list[str]:
+            if len(row_ids) <= _IDS_PER_REQUEST and (
+                (byte_count := _measure_rows(row_ids, vectors.size, attributes)) <= _MAX_WRITE_BYTES
+            ):
+                try:
+                    session.upsert(
+                        self.collection, row_ids, vectors, attributes, timeout_ms=batch_timeout_ms
+                    )
+                    return row_ids
+                except TidegateError as error:
+                    if error.code != ErrorCode.OUTCOME_UNKNOWN or byte_count <= BATCH_BYTES:
+                        raise
+                    # The link may be too slow for the write, but not for batches.
+                    if self._resolve_outcome(session, error, batch_timeout_ms):
+                        return row_ids
             try:
                 session.bulk_load(
                     self.collection,
@@ -266,6 +292,21 @@ class TidegateVectorStore(VectorStore):
         self._prepare_collection(session, vectors.shape[1])
         self._is_collection_checked = True
         return load_rows()
+
+    def _resolve_outcome(self, session: Session, error: TidegateError, timeout_ms: int) -> bool:
+        """Return whether the write that got `error` has applied. If not, it never will."""
+        try:
+            session.write(
+                self.collection,
+                conditions=_UNSATISFIABLE_CONDITIONS,
+                request_id=error.request_id or "",
+                timeout_ms=timeout_ms,
+            )
+        except TidegateError as query_error:
+            if query_error.code != ErrorCode.FAILED_PRECONDITION:
+                raise error from query_error
+            return False
+        return True
 
     def _undo_load(
         self,
@@ -295,18 +336,23 @@ class TidegateVectorStore(VectorStore):
         # A key with a scope cannot create a collection. With other settings, the call fails.
         if existing is None or (existing.dimension, existing.metric) != settings:
             vector_type: VectorType = existing.vector_type if existing else "float32"
-            session.create_collection(
+            create_collection = functools.partial(
+                session.create_collection,
                 self.collection,
                 dimension,
                 self._metric or "cosine",
                 vector_type=vector_type,
-                text_attributes=required_names,
             )
-            # If another client has created it first, it has that client's `text_attributes`.
-            existing = (
-                session.get_collection(self.collection, **options) if required_names else None
-            )
-        if existing and required_names and self._text_key not in existing.text_attributes:
+            try:
+                create_collection(text_attributes=required_names)
+                return
+            except TidegateError as error:
+                if error.code != ErrorCode.ALREADY_EXISTS:
+                    raise
+            # Another client may have created it first, with other `text_attributes`.
+            create_collection()
+            existing = session.get_collection(self.collection, **options)
+        if required_names and self._text_key not in existing.text_attributes:
             names = [*existing.text_attributes, self._text_key]
             session.update_collection(self.collection, text_attributes=names)
 
