@@ -5,7 +5,7 @@ import { Deadline } from "./deadline.js";
 import { createArgumentError, deriveError, TidegateError } from "./errors.js";
 import { EncodedRequest, type Route } from "./request.js";
 import type { Router } from "./routing.js";
-import { MAX_TOKENS_PER_REQUEST, TokenSet } from "./tokens.js";
+import { decodeTimestamp, MAX_TOKENS_PER_REQUEST, TokenSet } from "./tokens.js";
 import type { Outcome } from "./transport.js";
 import type { RequestOptions, WriteOptions } from "./types.js";
 import { WriteOutcome } from "./write-outcome.js";
@@ -47,6 +47,7 @@ export class Executor {
         nodeId,
         write,
       }).runAttempts();
+      checkWatermark(outcome, tokens);
       token = getToken(outcome);
       if (token) {
         this.tokens.recordResponse(tokens, token);
@@ -74,6 +75,7 @@ export class Executor {
         {},
       );
       const outcome = await new Call(this.#router, request, { tokens, deadline }).runAttempts();
+      checkWatermark(outcome, tokens);
       const token = getToken(outcome);
       if (token) return token;
       throw convertReadError(
@@ -81,6 +83,17 @@ export class Executor {
           new TidegateError("UNAVAILABLE", `the response to GET ${this.#mergePath} has no token`),
       );
     });
+  }
+}
+
+/** Throws `UNAVAILABLE` if `outcome` is the result of a read from before one of `tokens`. */
+function checkWatermark(outcome: Outcome, tokens: readonly string[]): void {
+  if (outcome.error || typeof outcome.body.watermark !== "string") return;
+  const { watermark, servedBy } = outcome.body;
+  for (const timestamp of tokens.map(decodeTimestamp)) {
+    if (BigInt(watermark) >= timestamp) continue;
+    const message = `node ${servedBy} answered at watermark ${watermark}, before the token's timestamp ${timestamp}`;
+    throw new TidegateError("UNAVAILABLE", message);
   }
 }
 

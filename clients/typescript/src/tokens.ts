@@ -1,4 +1,4 @@
-/** The tokens of one session. They are opaque, so only nodes merge them. */
+/** The tokens of one session. Only nodes merge them. */
 
 import { Deadline } from "./deadline.js";
 import { isRetryable, TidegateError } from "./errors.js";
@@ -11,6 +11,14 @@ export type TokenSource = string | null | undefined | Iterable<string | null | u
 
 /** Asks a node for one token that covers up to `MAX_TOKENS_PER_REQUEST` others. */
 export type MergeFunction = (tokens: string[], deadline: Deadline) => Promise<string>;
+
+/** Returns the timestamp that a read with `token` must cover, or 0 for an unknown format. */
+export function decodeTimestamp(token: string): bigint {
+  // The format version, the cluster id, the epoch and the timestamp take 21 bytes.
+  const header = /^[\w-]{28}/.exec(token)?.[0].replaceAll("-", "+").replaceAll("_", "/");
+  const bytes = Uint8Array.from(atob(header ?? ""), (character) => character.charCodeAt(0));
+  return bytes[0] === 1 || bytes[0] === 2 ? new DataView(bytes.buffer).getBigUint64(13, true) : 0n;
+}
 
 /** The reduction of all tokens that a session had at one time. Concurrent requests share it. */
 interface Merge {

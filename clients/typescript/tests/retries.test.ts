@@ -70,6 +70,23 @@ test("a write whose responses are lost returns its first result", async (context
   assert.equal((await notes.delete(ROW_SELECTOR, LONG_TIMEOUT)).deletedCount, 1);
 });
 
+test("a response from before the session's token is refused, and so is its token", async (context) => {
+  const { session, notes, setHandlers } = await createProxiedFixture(context);
+  let cachedBody = "";
+  setHandlers(async (request, response) => {
+    const init = { method: "POST", body: await readText(request) };
+    cachedBody ||= await (await fetch(cluster.urls[0] + request.url, init)).text();
+    response.end(cachedBody);
+  });
+  assert.equal((await notes.count({}, LONG_TIMEOUT)).count, 1);
+  setHandlers(forwardRequest);
+  await notes.delete(ROW_SELECTOR, LONG_TIMEOUT);
+  const tokens = session.listTokens();
+  setHandlers((_, response) => response.end(cachedBody));
+  await expectError(notes.count({}, LONG_TIMEOUT), "UNAVAILABLE");
+  assert.deepEqual(session.listTokens(), tokens);
+});
+
 for (const code of [
   "UNAVAILABLE",
   "OVERLOADED",

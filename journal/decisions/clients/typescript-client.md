@@ -11,6 +11,8 @@ Node, browsers and edge runtimes share. It shows neither connections nor upload 
 | Keep the token with the highest reported timestamp | It loses the own rows of overlapping writes, and a token from a cookie comes without a timestamp. Not built. |
 | Keep a set; a response replaces the tokens that its request carried | Chosen. |
 
+The client reads only a token's timestamp, to [check the watermark](../../bugs/typescript-accepts-stale-response.md) of a response.
+
 Above 8 tokens, nodes reduce the set in a tree of `GET` requests. Concurrent requests share a reduction unless it began before their session's
 last response: 100 requests with 100 tokens make 16 merges. A node of 0.3.0 refuses lists, and the client then tries another. It recognizes the
 refusal instead of reading the node's version, which it cannot know behind a load balancer. The cost is that overlapping requests need one node of 0.4.

@@ -23,7 +23,7 @@ A setup error already failed an expected failure, unless `taskset` or `unshare` 
 
 | Invariant | Outcome |
 |---|---|
-| A received watermark covers the sent token | `UNAVAILABLE` in the Rust and Python clients, and so on forwarding nodes and index nodes. The TypeScript client does not decode tokens, and checks nothing. |
+| A received watermark covers the sent token | `UNAVAILABLE` in all three clients, and so on forwarding nodes and index nodes. |
 | Hits are at most W, and one id has one version | The attempt of the search fails with `UNAVAILABLE`. Only hits that reach the merge's collector are compared. It costs one hash lookup for each merged hit. |
 | One result for each command | `OUTCOME_UNKNOWN` for the batch, and a panic in debug builds. No test provokes it. |
 | The installed log id is the one that Raft expects | A storage error. openraft itself ignores a snapshot behind its committed id. No test provokes it. |
