@@ -16,11 +16,11 @@ A running import then reads again and sends the two halves, so the last row stil
 | Refuse an import's batches once a later import of the collection has begun | It needs replicated state, and concurrent imports are valid. |
 | Drop a row that has changed since the read | The change may be the killed import's older revision. |
 
-**What remains.**
+**What remains.** A late batch can [insert rows that have been deleted since](killed-import-restores-deleted-row.md).
 
-- If all rows of a late batch were absent when it was sent and are absent again, it inserts them. The store keeps nothing of a deleted row, so its state is the same as
-  without the cleanup. Any write with an unknown outcome can commit in this way, and so can the final write of a killed `restore`.
-- A single row that another client rewrites during 8 attempts in a row is sent without a condition, because the import could otherwise never end.
+**Later.** The developer (a model) who listed the manual's limits noted that a row was sent without its condition after 8 conflicts, so that copy could still overwrite a newer row.
+The condition now always stays. The import tries for 90 s, and then fails and names the row. That happens if another client rewrites the row in every round trip of the import.
+`row_keeps_its_condition_after_many_conflicts` failed before.
 
 **Costs.** One strong read for each batch, which below cluster version 4 returns the whole rows. The log carries each id twice.
 

@@ -22,7 +22,7 @@ use crate::signals::handle_signals;
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRY_INTERVAL_MS: u32 = 100;
 /// This many rows of the largest size fit in one response.
 pub(crate) const IDS_PER_REQUEST: usize = 3000;

@@ -5,17 +5,18 @@
 
 use std::collections::HashMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tidegate_client::Client;
 use tidegate_core::ErrorCode;
+use tidegate_core::validation::quote;
 use tidegate_proto::{Condition, Upsert, WriteRequest};
+use tokio::time::Instant;
 
-use crate::cluster::{fetch_rows, write_with_retries};
+use crate::cluster::{RETRY_TIMEOUT, fetch_rows, write_with_retries};
 use crate::pending_writes::is_unknown_outcome;
 
-/// After this many conflicts of one row, another client rewrites it faster than it can be read and
-/// written, and it is sent without a condition.
-const MAX_CONFLICT_COUNT: usize = 8;
+/// After this many refusals without a visible change of the row, their cause is no conflict.
+const MAX_UNEXPLAINED_REFUSALS: usize = 8;
 
 /// Returns the conditions that hold until a row of `request` changes.
 async fn fetch_conditions(client: &Client, request: &WriteRequest) -> Result<Vec<Condition>> {
@@ -41,15 +42,20 @@ async fn fetch_conditions(client: &Client, request: &WriteRequest) -> Result<Vec
 
 /// Writes the upserts of `request`, whose ids are distinct, over whatever rows are stored.
 pub(crate) async fn overwrite_rows(client: &Client, mut request: WriteRequest) -> Result<()> {
-    for _ in 0..MAX_CONFLICT_COUNT {
-        let conditional = WriteRequest {
-            conditions: fetch_conditions(client, &request).await?,
-            ..request.clone()
+    let (deadline, mut unexplained_count) = (Instant::now() + RETRY_TIMEOUT, 0);
+    loop {
+        let conditions = fetch_conditions(client, &request).await?;
+        let is_unchanged = conditions == request.conditions;
+        unexplained_count = if is_unchanged {
+            unexplained_count + 1
+        } else {
+            0
         };
-        match write_with_retries(client.clone(), conditional).await {
-            Err(error) if error.code == ErrorCode::FailedPrecondition => {}
+        request.conditions = conditions;
+        let error = match write_with_retries(client.clone(), request.clone()).await {
+            Err(error) if error.code == ErrorCode::FailedPrecondition => error,
             result => return Ok(result.map(drop)?),
-        }
+        };
         if request.upserts.len() > 1 {
             let second_half = WriteRequest {
                 upserts: request.upserts.split_off(request.upserts.len() / 2),
@@ -62,8 +68,15 @@ pub(crate) async fn overwrite_rows(client: &Client, mut request: WriteRequest) -
             let errors = results.into_iter().filter_map(Result::err);
             return errors.max_by_key(is_unknown_outcome).map_or(Ok(()), Err);
         }
+        if unexplained_count == MAX_UNEXPLAINED_REFUSALS {
+            return Err(error.into());
+        }
+        if Instant::now() > deadline {
+            bail!(
+                "another client has changed row {} during every attempt for {RETRY_TIMEOUT:?}; \
+                 pause that client, and repeat the import",
+                quote(&request.upserts[0].id)
+            );
+        }
     }
-    Ok(write_with_retries(client.clone(), request)
-        .await
-        .map(drop)?)
 }

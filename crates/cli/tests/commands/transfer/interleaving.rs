@@ -261,3 +261,29 @@ fn delayed_batch_overwrites_a_newer_row_only_if_its_import_sends_it_again() {
     assert!(export.contains(&format_line(5, 8)), "{export}");
     assert_eq!(server.export_lines("notes"), BTreeSet::from_iter(lines));
 }
+
+#[test]
+fn row_keeps_its_condition_after_many_conflicts() {
+    const CONFLICT_COUNT: usize = 12;
+    let directory = tempfile::tempdir().unwrap();
+    let (server, hook) = start_proxied_server(directory.path());
+    fs::write(directory.path().join("rows.jsonl"), format_line(5, 105)).unwrap();
+    fs::write(directory.path().join("newer.jsonl"), format_line(5, 8)).unwrap();
+    let create_import = |_| server.create_command("import newer.jsonl --collection notes");
+    let imports = Arc::new(Mutex::new(Vec::from_iter(
+        (0..CONFLICT_COUNT).map(create_import),
+    )));
+    let hook_imports = Arc::clone(&imports);
+    hook.get_or_init(|| {
+        Box::new(move |bytes| {
+            if contains_bytes(bytes, b"0000000105")
+                && let Some(import) = &mut hook_imports.lock().unwrap().pop()
+            {
+                expect_success(import);
+            }
+        })
+    });
+    server.run("import rows.jsonl --collection notes");
+    assert!(imports.lock().unwrap().is_empty(), "a delayed copy applied");
+    assert_eq!(server.export_lines("notes"), [format_line(5, 105)].into());
+}
