@@ -2,8 +2,8 @@
 //!
 //! Two stray quotes would turn several rows into one cell, so a file is refused if a quoted cell
 //! spans lines that are complete rows with vectors of the same dimension. Unless the header is
-//! quoted, it is also refused if each of its multiline rows contains a line that is a row with
-//! another id.
+//! quoted, it is also refused if a multiline row contains a line that is a row with another id, and
+//! either that id has the notation of the file's ids, or each multiline row has such a line.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashSet};
@@ -226,6 +226,9 @@ impl CsvSource {
         let (mut ambiguous_index, mut uses_quoting) = (None, false);
         // Words are not ids in a file whose ids are all integers.
         let (mut hides_only_words, mut has_text_id) = (false, false);
+        // Each notation of a hidden id has the index of its first row.
+        let (mut id_notations, mut hidden_notations) = (HashSet::new(), BTreeMap::new());
+        let has_quoted_header = self.reader.get_ref().has_quoted_header;
         let mut alignments: Vec<_> = self.header.iter().map(Alignment::new).collect();
         while let Some(records) = self.read_chunk()? {
             let Self { names, args, .. } = &self;
@@ -240,15 +243,21 @@ impl CsvSource {
                     !self.has_merged_rows(record, dimension),
                     "row index {row_index}: a cell starts with a quote and spans lines that are complete rows; {QUOTING_HINT}, or use JSON Lines"
                 );
-                if !uses_quoting && is_multiline(record) {
+                if !has_quoted_header && is_multiline(record) {
                     let ids = self.find_hidden_ids(record);
-                    uses_quoting = ids.is_empty();
+                    uses_quoting |= ids.is_empty();
                     hides_only_words |= row.is_ok() && ids.iter().all(|id| is_prose(id));
                     ambiguous_index.get_or_insert(*row_index);
+                    for id in &ids {
+                        hidden_notations
+                            .entry(classify_id(id))
+                            .or_insert(*row_index);
+                    }
                 }
-                has_text_id |= row
-                    .as_ref()
-                    .is_ok_and(|row| TextType::from_value(&row.id) != TextType::Integer);
+                if let Ok(row) = &row {
+                    has_text_id |= TextType::from_value(&row.id) != TextType::Integer;
+                    id_notations.insert(classify_id(&row.id));
+                }
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));
                 }
@@ -263,9 +272,10 @@ impl CsvSource {
                 }
             }
         }
-        uses_quoting |=
-            self.reader.get_ref().has_quoted_header || (hides_only_words && !has_text_id);
-        if let Some(row_index) = ambiguous_index.filter(|_| !uses_quoting) {
+        uses_quoting |= hides_only_words && !has_text_id;
+        hidden_notations.retain(|notation, _| id_notations.contains(notation));
+        let similar_index = hidden_notations.into_values().min();
+        if let Some(row_index) = similar_index.or(ambiguous_index.filter(|_| !uses_quoting)) {
             bail!(
                 "row index {row_index}: a cell starts with a quote and spans a line that is a complete row; write the file with all cells and names quoted, or use JSON Lines"
             );
@@ -321,6 +331,18 @@ impl CsvSource {
 /// Returns whether `text` has several words or no digit, unlike `099` or `A7`.
 fn is_prose(text: &str) -> bool {
     text.trim().contains(' ') || !text.contains(|character: char| character.is_ascii_digit())
+}
+
+/// Returns the notation of `id`: the set of its ASCII characters, in which `0` stands for all digits
+/// and `a` for all letters.
+fn classify_id(id: &str) -> u128 {
+    let classify_byte = |byte: u8| match byte {
+        b'0'..=b'9' => b'0',
+        _ if byte.is_ascii_alphabetic() || !byte.is_ascii() => b'a',
+        _ => byte,
+    };
+    let classes = id.bytes().map(classify_byte);
+    classes.fold(0, |set, class| set | 1 << class)
 }
 
 fn is_line_end(byte: &u8) -> bool {

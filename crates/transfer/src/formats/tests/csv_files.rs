@@ -443,3 +443,41 @@ fn text_files_that_lack_their_partition_column_are_refused() {
         );
     }
 }
+
+#[test]
+fn other_multiline_cell_allows_only_a_line_whose_id_differs_in_notation() {
+    for (ids, line_start, is_refused) in [
+        (["1", "2"], "3", true),
+        (["1", "2"], "099", true),
+        (["doc-1", "doc-2"], "doc-3", true),
+        (["A1", "2"], "B17", true),
+        (["alpha", "beta"], "gamma", true),
+        (["Title 1", "Title 2"], "Title 30", true),
+        (["Title 1", "Title 2"], "thanks", false),
+        (["1", "2"], "thanks", false),
+        (["1", "2"], "2024-01-01", false),
+        (["doc-1", "doc-2"], "Best regards", false),
+        (["doc-1", "doc-2"], "3", false),
+    ] {
+        let mut rows = [
+            format!("{},\"Hello\nthere\",[1 1]", ids[0]),
+            format!("{},\"Save fails\n{line_start},monitor 27\",[1 3]", ids[1]),
+        ];
+        for delimiter in [",", ";", "\t", "|"] {
+            rows.reverse();
+            let text = format!("id,note,vector\n{}", rows.join("\n")).replace(',', delimiter);
+            match read_bytes("rows.csv", &text, &[]) {
+                Ok(rows) => assert!(!is_refused && rows.len() == 2, "{text}"),
+                Err(error) => assert!(
+                    is_refused && error.to_string().contains("names quoted"),
+                    "{text}: {error}"
+                ),
+            }
+            let quoted_text = text.replacen("id", "\"id\"", 1);
+            assert_eq!(
+                describe_rows(read_bytes("rows.csv", quoted_text, &[])).len(),
+                2
+            );
+        }
+    }
+}
