@@ -1,7 +1,9 @@
 //! A cluster of child processes on this machine.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use futures::future::{join_all, select_all};
 use rustix::process::{Pid, Signal, kill_process};
 use tidegate_client::CredentialArgs;
 use tokio::process::{Child, Command};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::readiness::ReadinessMonitor;
 use super::up::print_line;
@@ -20,12 +22,16 @@ use crate::shards::wait_until_settled;
 /// A node saves its indexes when it stops. After this time it is killed, which loses no write.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const SHARD_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request to a killed node fails before its exit is reported.
+const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The processes of a cluster. Dropping it kills them.
 #[derive(Default)]
 pub struct LocalCluster {
     pub nodes: Vec<NodeSpec>,
     children: Vec<Child>,
+    /// The command of each node that has been started only once, by its id.
+    restart_commands: HashMap<String, Command>,
 }
 
 impl LocalCluster {
@@ -54,6 +60,7 @@ impl LocalCluster {
                 .spawn()
                 .with_context(|| format!("cannot start {}", node.id))?;
             node.pid = child.id().context("a running child has a process id")?;
+            self.restart_commands.insert(node.id.clone(), command);
             self.nodes.push(node);
             self.children.push(child);
         }
@@ -65,21 +72,23 @@ impl LocalCluster {
     }
 
     /// Founds the cluster if `is_new`, waits until it accepts writes, and returns the URLs of the
-    /// ready members. Founding fails if any node stops, and a restart if no majority remains.
+    /// ready members. A restart fails if no majority remains.
     pub async fn start(
         &mut self,
         is_new: bool,
         credentials: &CredentialArgs,
     ) -> anyhow::Result<Vec<String>> {
         let urls = self.get_urls();
-        let mut readiness = ReadinessMonitor::new(&urls, credentials);
         if is_new {
-            let start = async {
+            let start = async || {
                 found_cluster(&urls, credentials).await?;
-                readiness.wait_for_members().await
+                ReadinessMonitor::new(&urls, credentials)
+                    .wait_for_members()
+                    .await
             };
-            return self.fail_on_exit(start).await;
+            return self.run_founding_step(start).await;
         }
+        let mut readiness = ReadinessMonitor::new(&urls, credentials);
         loop {
             tokio::select! {
                 result = readiness.wait_for_members() => return result,
@@ -92,7 +101,6 @@ impl LocalCluster {
     }
 
     /// Starts the index `nodes`, and waits until one of `log_urls` reports that their shards serve.
-    /// If the cluster `is_new`, it fails if a node stops.
     pub async fn start_index_nodes(
         &mut self,
         nodes: Vec<NodeSpec>,
@@ -107,14 +115,16 @@ impl LocalCluster {
                 .iter()
                 .filter_map(Child::id)
                 .count();
-            let wait = wait_until_settled(log_urls, credentials, running_count);
-            // Shards that take long to rebuild must not keep `cluster.json` from a restarted cluster.
-            let wait = async { timeout_at(deadline, wait).await.unwrap_or(Ok(())) };
+            let wait = async || {
+                let wait = wait_until_settled(log_urls, credentials, running_count);
+                // Shards that take long to rebuild must not keep `cluster.json` from a restarted cluster.
+                timeout_at(deadline, wait).await.unwrap_or(Ok(()))
+            };
             if is_new {
-                return self.fail_on_exit(wait).await;
+                return self.run_founding_step(wait).await;
             }
             tokio::select! {
-                result = wait => return result,
+                result = wait() => return result,
                 exit = self.report_exit() => exit?,
             };
         }
@@ -127,16 +137,37 @@ impl LocalCluster {
         Ok((node, status))
     }
 
-    async fn fail_on_exit<T>(
+    /// Runs the idempotent `step`, which needs all nodes. A node that gets SIGKILL is started once
+    /// more, and `step` repeats. Any other exit fails it, because it would recur.
+    pub async fn run_founding_step<T>(
         &mut self,
-        task: impl Future<Output = anyhow::Result<T>>,
+        step: impl AsyncFn() -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        tokio::select! {
-            result = task => result,
-            exit = self.wait_for_exit() => {
-                let (node, status) = exit?;
-                Err(node.describe_exit(status))
-            }
+        loop {
+            let attempt = async {
+                let result = step().await;
+                if result.is_err() {
+                    tokio::time::sleep(EXIT_REPORT_TIMEOUT).await;
+                }
+                result
+            };
+            let (id, status) = tokio::select! {
+                result = attempt => return result,
+                exit = self.wait_for_exit() => exit.map(|(node, status)| (node.id.clone(), status))?,
+            };
+            let mut processes = self.nodes.iter_mut().zip(&mut self.children);
+            let process = processes.find(|(node, _)| node.id == id);
+            let (node, child) = process.context("a stopped child has a node")?;
+            let command = self.restart_commands.remove(&id);
+            let is_killed = status.signal() == Some(Signal::KILL.as_raw());
+            let Some(mut command) = command.filter(|_| is_killed) else {
+                return Err(node.describe_exit(status));
+            };
+            print_line(format!("{id} stopped ({status}); starting it again"));
+            *child = command
+                .spawn()
+                .with_context(|| format!("cannot start {id}"))?;
+            node.pid = child.id().context("a running child has a process id")?;
         }
     }
 
@@ -173,7 +204,7 @@ impl LocalCluster {
             self.send_signal(index, Signal::CONT)?;
         }
         let exits = join_all(self.children.iter_mut().map(Child::wait));
-        if tokio::time::timeout(STOP_TIMEOUT, exits).await.is_err() {
+        if timeout(STOP_TIMEOUT, exits).await.is_err() {
             for child in self
                 .children
                 .iter_mut()

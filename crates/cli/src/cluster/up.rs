@@ -145,7 +145,8 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         let ready_urls = cluster.start(is_new, &credentials).await?;
         if is_new && layout.copies.is_some() {
             let client = AdminClient::new(&cluster.nodes[0].url, &credentials)?;
-            set_shard_count(&client, layout.shards).await?;
+            let step = async || set_shard_count(&client, layout.shards).await;
+            cluster.run_founding_step(step).await?;
         }
         write_atomically(&directory.join(LAYOUT_FILE_NAME), &layout)?;
         if layout.copies.is_some() {

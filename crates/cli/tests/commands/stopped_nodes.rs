@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -168,6 +168,40 @@ async fn an_emptied_directory_waits_for_its_seeds_and_rejoins_their_cluster() {
     wait_until(|| cluster_path.exists());
     wait_until_ready(urls[0]);
     assert_note_is_found(urls[0], "r0", &token).await;
+}
+
+/// Returns the process that has `argument` in its command line.
+fn find_process(argument: &Path) -> Option<Pid> {
+    fs::read_dir("/proc").unwrap().find_map(|entry| {
+        let path = entry.ok()?.path();
+        let command_line = fs::read_to_string(path.join("cmdline")).ok()?;
+        command_line.split('\0').find(|&other| argument == other)?;
+        Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)
+    })
+}
+
+#[test]
+fn founder_that_is_killed_before_the_founding_starts_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = find_free_ports(3);
+    let [url, seed_url] = [port, port + 2].map(|port| format!("http://127.0.0.1:{port}"));
+    // The founding waits for the seed.
+    let up = format!("cluster up --replicas 2 --base-port {port} --seeds {seed_url} --data-dir");
+    let mut process = Process::spawn(create_command(&up).arg(directory.path()));
+    wait_until(|| !get_status(&url).is_null());
+    let founder_pid = find_process(&directory.path().join("r0")).unwrap();
+    kill_process(founder_pid, Signal::KILL).unwrap();
+    let address = format!("127.0.0.1:{}", port + 2);
+    let serve = format!("serve --data-dir r2 --replica 2 --listen {address} --seeds {url}");
+    let _seed = Process::spawn(create_command(&serve).current_dir(&directory));
+    let cluster_path = directory.path().join("cluster.json");
+    wait_until(|| {
+        assert!(process.is_running(), "cluster up has stopped");
+        cluster_path.exists()
+    });
+    let description: Value = serde_json::from_slice(&fs::read(cluster_path).unwrap()).unwrap();
+    assert!(is_alive(&description["nodes"][0]));
+    wait_until_ready(&url);
 }
 
 #[test]
