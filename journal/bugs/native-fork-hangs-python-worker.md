@@ -23,6 +23,7 @@ Each `pthread_atfork` handler ended the hang, but broke forks that work today, i
 **A fix can exist.** The child runs no code of the client before the hang, so the client must have no runnable thread between calls. Ending the streams
 after every call, as under uWSGI, would cost all programs a connection for each request. Otherwise the calling threads and event loops must drive the sockets
 themselves, which replaces `_connection.py`, `_stream.py` and `_task.py`. That was not built.
+Parking the threads between calls is not enough. One that is looking up a name or connecting cannot be parked, so each call would have to wait for it, which takes 3 s while any member is silent.
 
 **Workaround.** Fork with `os.fork`, call `PyOS_AfterFork_Child`, or first use the client in the child.
 
