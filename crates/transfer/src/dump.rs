@@ -1,18 +1,24 @@
 //! Receives collections from one node at one watermark.
 
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use http_body_util::BodyExt;
 use indicatif::ProgressBar;
 use tidegate_client::connect_channel;
 use tidegate_core::limits::MAX_REQUEST_BYTES;
 use tidegate_proto::{DumpHeader, DumpRequest, convert_status_to_error};
+use tonic::body::Body;
 use tonic::client::Grpc;
+use tonic::codegen::http::Response;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::{Status, Streaming};
+use tower::ServiceExt;
 
 use crate::cluster::{Cluster, create_strong_read_options};
 use crate::dump_message::{DumpCodec, DumpMessage, DumpValidator};
@@ -45,25 +51,50 @@ fn convert_status(status: Status) -> tidegate_core::Error {
         .unwrap_or_else(|| tidegate_core::Error::unavailable(status.message()))
 }
 
-/// Returns `UNAVAILABLE` if `response` is not ready within [`MESSAGE_TIMEOUT`].
+/// Returns `UNAVAILABLE` if `response` is not ready and no bytes arrive for [`MESSAGE_TIMEOUT`].
+/// Their arrival sets `has_input`.
 async fn wait_for_response<T>(
     response: impl Future<Output = tonic::Result<T>>,
+    has_input: &AtomicBool,
 ) -> tidegate_core::Result<T> {
-    let mut response = pin!(response);
+    let (mut response, mut idle_seconds) = (pin!(response), 0);
     // With steps of one second, a suspension of this process counts as only one of them.
-    for _ in 0..MESSAGE_TIMEOUT.as_secs() {
+    while idle_seconds < MESSAGE_TIMEOUT.as_secs() {
         if let Ok(result) = tokio::time::timeout(Duration::from_secs(1), &mut response).await {
             return result.map_err(convert_status);
         }
+        idle_seconds = match has_input.swap(false, Ordering::Relaxed) {
+            true => 0,
+            false => idle_seconds + 1,
+        };
     }
-    let message = format!("no message arrived within {MESSAGE_TIMEOUT:?}");
+    let message = format!("no data arrived within {MESSAGE_TIMEOUT:?}");
     Err(tidegate_core::Error::unavailable(message))
+}
+
+/// Makes each chunk of `body` set `has_input`.
+fn track_input(body: Body, has_input: Arc<AtomicBool>) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        has_input.store(true, Ordering::Relaxed);
+        frame
+    }))
+}
+
+struct MessageStream {
+    messages: Streaming<DumpMessage>,
+    has_input: Arc<AtomicBool>,
+}
+
+impl MessageStream {
+    async fn read_message(&mut self) -> tidegate_core::Result<Option<DumpMessage>> {
+        wait_for_response(self.messages.message(), &self.has_input).await
+    }
 }
 
 pub(crate) struct Dump<'a> {
     pub header: DumpHeader,
     cluster: &'a Cluster,
-    stream: Streaming<DumpMessage>,
+    stream: MessageStream,
     pub validator: DumpValidator,
 }
 
@@ -82,7 +113,7 @@ impl<'a> Dump<'a> {
 
     /// Returns the next rows, or `None` once all have arrived.
     pub fn receive_message(&mut self) -> Result<Option<DumpMessage>> {
-        let message = wait_for_response(self.stream.message());
+        let message = self.stream.read_message();
         let message = self
             .cluster
             .run_until_interrupt(message)?
@@ -123,7 +154,7 @@ async fn start_stream(
     cluster: &Cluster,
     url: &str,
     mut request: DumpRequest,
-) -> tidegate_core::Result<(DumpHeader, Streaming<DumpMessage>)> {
+) -> tidegate_core::Result<(DumpHeader, MessageStream)> {
     request.options = Some(create_strong_read_options());
     let needs_listing = request.include_listing;
     let mut request = tonic::Request::new(request);
@@ -131,6 +162,11 @@ async fn start_stream(
         request.metadata_mut().insert("authorization", value);
     }
     let channel = connect_channel(url, &cluster.connection_options).await?;
+    let has_input = Arc::<AtomicBool>::default();
+    let input_flag = Arc::clone(&has_input);
+    let channel = channel.map_response(|response: Response<Body>| {
+        response.map(|body| track_input(body, input_flag))
+    });
     let mut client = Grpc::new(channel).max_decoding_message_size(MAX_REQUEST_BYTES);
     let call = async {
         client
@@ -140,8 +176,12 @@ async fn start_stream(
         let path = PathAndQuery::from_static(DUMP_PATH);
         client.server_streaming(request, path, DumpCodec).await
     };
-    let mut stream = wait_for_response(call).await?.into_inner();
-    let message = wait_for_response(stream.message()).await?;
+    let messages = wait_for_response(call, &has_input).await?.into_inner();
+    let mut stream = MessageStream {
+        messages,
+        has_input,
+    };
+    let message = stream.read_message().await?;
     match message.and_then(|message| message.outline.header) {
         Some(header) if (header.has_listing && header.has_versions) || !needs_listing => {
             Ok((header, stream))
@@ -176,17 +216,34 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn silent_node_times_out_and_slow_node_does_not() {
+        let has_input = AtomicBool::new(false);
         let respond_after =
-            |seconds| wait_for_response(sleep(Duration::from_secs(seconds)).map(Ok));
+            |seconds| wait_for_response(sleep(Duration::from_secs(seconds)).map(Ok), &has_input);
         respond_after(59).await.unwrap();
         let error = respond_after(61).await.unwrap_err();
         assert!(error.code.is_retryable(), "{error}");
     }
 
     #[tokio::test(start_paused = true)]
+    async fn slow_message_times_out_only_between_two_chunks() {
+        for (interval_seconds, is_complete) in [(59, true), (63, false)] {
+            let chunks = futures::stream::iter(0..10).then(move |_| async move {
+                sleep(Duration::from_secs(interval_seconds)).await;
+                Ok::<_, Status>(http_body::Frame::data(bytes::Bytes::from_static(b"x")))
+            });
+            let has_input = Arc::<AtomicBool>::default();
+            let body = Body::new(http_body_util::StreamBody::new(chunks));
+            let message = track_input(body, Arc::clone(&has_input)).collect();
+            let result = wait_for_response(message, &has_input).await;
+            assert_eq!(result.is_ok(), is_complete);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn suspension_of_the_process_is_no_timeout() {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let mut response = pin!(wait_for_response(receiver.map(Result::unwrap)));
+        let has_input = AtomicBool::new(false);
+        let mut response = pin!(wait_for_response(receiver.map(Result::unwrap), &has_input));
         assert!(futures::poll!(&mut response).is_pending());
         tokio::time::advance(2 * MESSAGE_TIMEOUT).await;
         assert!(futures::poll!(&mut response).is_pending());

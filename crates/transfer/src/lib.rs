@@ -24,6 +24,7 @@ mod sample;
 mod signals;
 mod staging;
 mod stream;
+mod unnamed_file;
 mod upload;
 mod upload_window;
 

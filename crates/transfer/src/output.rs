@@ -11,31 +11,43 @@ use indicatif::ProgressBar;
 
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::progress::{create_progress_bar, print_message};
-use crate::staging::StagedFile;
+use crate::staging::{StagedFile, check_destination, clean_up_abandoned_directories};
 use crate::stream::{duplicate_descriptor, get_output_name, is_stream, open_output_stream};
+use crate::unnamed_file::{create_unnamed_file, link_unnamed_file};
 
 pub(crate) struct Output {
     pub path: PathBuf,
     pub file: File,
     pub is_overwriting: bool,
-    /// Absent for a stream.
-    staged: Option<StagedFile>,
+    storage: Storage,
+}
+
+/// Where an output's bytes are until its commit.
+enum Storage {
+    Stream,
+    /// In a file without a name, of which a killed process leaves nothing.
+    Unnamed,
+    /// The file system supports only files with a name.
+    Staged(StagedFile),
 }
 
 impl Output {
     pub fn create(path: &Path, is_overwriting: bool) -> Result<Self> {
-        let staged = (!is_stream(path))
-            .then(|| StagedFile::new(path, is_overwriting))
-            .transpose()?;
-        let file = match &staged {
-            Some(staged) => File::create(staged.get_path()),
-            None => open_output_stream(path),
+        let (file, storage) = if is_stream(path) {
+            (open_output_stream(path), Storage::Stream)
+        } else if let Ok(file) = create_unnamed_file(path) {
+            clean_up_abandoned_directories(path);
+            check_destination(path, is_overwriting)?;
+            (Ok(file), Storage::Unnamed)
+        } else {
+            let staged = StagedFile::new(path, is_overwriting)?;
+            (File::create(staged.get_path()), Storage::Staged(staged))
         };
         Ok(Self {
             path: path.to_owned(),
             file: file.with_context(|| format!("cannot open {}", path.display()))?,
             is_overwriting,
-            staged,
+            storage,
         })
     }
 
@@ -82,22 +94,38 @@ impl Output {
     }
 
     /// Makes the bytes of a regular file durable. A full disk may be reported only now.
-    fn finish_file(self) -> io::Result<Option<StagedFile>> {
-        if self.file.metadata()?.is_file() {
-            self.file.sync_all()?;
+    fn sync_file(&self) -> io::Result<()> {
+        match self.file.metadata()?.is_file() {
+            true => self.file.sync_all(),
+            false => Ok(()),
         }
-        Ok(self.staged)
+    }
+
+    /// Gives the synchronized file a name in a staging directory. Returns `None` for a stream.
+    fn stage_file(self) -> Result<Option<StagedFile>> {
+        Ok(match self.storage {
+            Storage::Stream => None,
+            Storage::Staged(staged) => Some(staged),
+            Storage::Unnamed => {
+                let staged = StagedFile::new(&self.path, self.is_overwriting)?;
+                link_unnamed_file(&self.file, &staged.get_path())?;
+                Some(staged)
+            }
+        })
     }
 
     /// Returns the name of the output in messages.
     pub fn commit(self) -> Result<PathBuf> {
         let name = get_output_name(&self.path).to_owned();
-        self.finish_file()?.map_or(Ok(name), StagedFile::commit)
+        self.sync_file()?;
+        self.stage_file()?.map_or(Ok(name), StagedFile::commit)
     }
 
     /// See [`StagedFile::commit_pair`].
     pub fn commit_pair(self, companion: Self) -> Result<Vec<PathBuf>> {
-        let files = self.finish_file()?.zip(companion.finish_file()?);
+        self.sync_file()?;
+        companion.sync_file()?;
+        let files = self.stage_file()?.zip(companion.stage_file()?);
         let (file, companion) = files.context("a stream cannot be one of two files")?;
         file.commit_pair(companion)
     }

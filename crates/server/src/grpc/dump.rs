@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
@@ -21,8 +20,6 @@ use super::{create_error_response, create_response, create_trailers, read_unary_
 use crate::security::{Caller, Role};
 use crate::service::Service;
 
-/// A client that reads nothing for this long loses its snapshot, which costs the node memory.
-const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const QUEUED_MESSAGES: usize = 2;
 
 pub(super) async fn serve_dump(service: Arc<Service>, caller: Caller, body: Body) -> Response {
@@ -98,13 +95,8 @@ async fn send_messages(
         dump = rest;
         service.authenticator.verify_caller(caller, false).await?;
         dump.get_source().check_sent_rows()?;
-        sender
-            .send_timeout(message, SEND_TIMEOUT)
-            .await
-            .map_err(|_| {
-                Error::unavailable(format!(
-                    "the client read no message of the dump for {SEND_TIMEOUT:?}"
-                ))
-            })?;
+        // The transport closes the connection of a client that stops reading, which frees the snapshot.
+        let result = sender.send(message).await;
+        result.map_err(|_| Error::unavailable("the client has ended the dump"))?;
     }
 }

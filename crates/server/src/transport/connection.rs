@@ -330,6 +330,8 @@ fn create_builder(executor: InlineExecutor) -> Builder<InlineExecutor> {
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        // On a slow link, a ping queues behind hundreds of kilobytes of a response.
+        .keep_alive_timeout(IDLE_TIMEOUT)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
         // The default closes the connection when 20 requests have timed out during a pause.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)

@@ -480,3 +480,15 @@ fn listing_does_not_open_a_named_pipe() {
         Ok(true)
     );
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn unfinished_export_has_no_file_that_a_kill_could_leave() {
+    // tmpfs supports `O_TMPFILE`.
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    for path in FILE_NAMES.map(|name| directory.path().join(name)) {
+        let output = Output::create(&path, false).unwrap();
+        let _sink = create_sink(Format::resolve(None, &path).unwrap(), output, [1, 1]).unwrap();
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    }
+}

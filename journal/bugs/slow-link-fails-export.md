@@ -1,0 +1,14 @@
+# Bug: an export or backup failed on a link of under 1 MiB in 60 s
+
+Found by the developer (a model) who listed the manual's limits.
+
+**Cause.** The command and the node each allowed 60 s for a whole message of 1 MiB, although its bytes kept arriving.
+
+**Fix.** The command counts the 60 s from the last bytes. The node's timer is gone, because its transport already closes the connection of a client that does not read.
+At 12 KB/s the node's ping then ended the connection, because it queued behind the rows for over 20 s. Its timeout is now 120 s.
+
+**What remains.** The limits of every response apply: 256 KiB in 120 s, and the answer to a ping.
+
+**Cost.** A stalled reader keeps its snapshot for 120 s instead of 60. A silent HTTP/2 client keeps its connection for up to 180 s instead of 80.
+
+**Test.** `slow_message_times_out_only_between_two_chunks`. The node's side takes minutes, and is not in CI.
