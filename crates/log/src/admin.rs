@@ -9,7 +9,7 @@ use openraft::Membership;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::time::sleep;
 
-use crate::admission::{add_leaving_voters, rank_description};
+use crate::admission::{MemberLog, add_leaving_voters, find_emptied_majority, rank_description};
 use crate::branch::{Branch, has_branch_conflict};
 use crate::config::{Member, ReplicaId, format_node_id, parse_socket_address};
 use crate::consensus::Consensus;
@@ -224,11 +224,16 @@ async fn plan_recovery(
     let answering = nodes.iter().map(|node| node.member.replica).collect();
     let missing = &voters - &answering;
     // Two voters have no quorum without one of them, so an emptied voter may be named while it runs.
-    let names_emptied_voters = matches!(
-        context.get_recovery_cause(),
-        Some(RecoveryCause::EmptiedMajority(emptied))
-            if missing.is_empty() && replicas.iter().all(|replica| emptied.contains(replica))
-    );
+    let member_logs = (nodes.iter().zip(&details))
+        .map(|(node, details)| (node.member.replica, MemberLog::new(node, details)));
+    let committed = details.iter().filter_map(|details| details.committed).max();
+    let emptied = match context.get_recovery_cause() {
+        // It may know of a committed entry from a node that no longer answers.
+        Some(RecoveryCause::EmptiedMajority(emptied)) => Some(emptied),
+        _ => find_emptied_majority(&newest, &member_logs.collect(), committed),
+    };
+    let names_emptied_voters = missing.is_empty()
+        && emptied.is_some_and(|emptied| replicas.iter().all(|replica| emptied.contains(replica)));
     if replicas.is_empty() || (missing != *replicas && !names_emptied_voters) {
         return Err(make_precondition_error(format!(
             "the members that do not answer are [{}], not [{}]",

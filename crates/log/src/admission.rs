@@ -15,6 +15,8 @@
 //! A node sends its seeds to the other members whenever it rejoins or rereads them. New seeds start
 //! an unfinished admission again.
 
+mod emptied_voters;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -27,6 +29,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
+pub(crate) use self::emptied_voters::{MemberLog, find_emptied_majority};
 use crate::branch::{Branch, ReportedBranches};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
@@ -102,12 +105,8 @@ struct RejoinCoordinator<'a> {
     was_sole_voter: bool,
     /// Whether [`Marker::AcceptedLoss`] was present at the start.
     is_loss_accepted: bool,
-    /// The term of each member whose latest report has an empty log.
-    empty_member_terms: BTreeMap<ReplicaId, u64>,
-    /// The latest [`NodeDetails::lost_position`] of each member.
-    lost_positions: BTreeMap<ReplicaId, Option<LogPosition>>,
-    /// The end of each member's log, from its latest report.
-    member_logs: BTreeMap<ReplicaId, Option<LogPosition>>,
+    /// From each member's latest report.
+    member_logs: BTreeMap<ReplicaId, MemberLog>,
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
     record_reports: BTreeMap<ReplicaId, RecordReport>,
@@ -169,8 +168,6 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         missing: MissingEntries::read_marker(directory, last_log)?,
         was_sole_voter: Marker::SoleVoter.is_present(directory)?,
         is_loss_accepted: Marker::AcceptedLoss.is_present(directory)?,
-        empty_member_terms: BTreeMap::new(),
-        lost_positions: BTreeMap::new(),
         member_logs: BTreeMap::new(),
         started_at: Instant::now(),
         answered_urls: BTreeSet::new(),
@@ -501,28 +498,13 @@ impl RejoinCoordinator<'_> {
             || self.is_awaiting_seeds()
     }
 
-    /// Returns the voters that have lost their logs, or entries beyond every voter's log, if they are
-    /// a majority, and so may have held every copy of a committed entry. [`Self::lacks_source`] covers
-    /// a sole voter.
+    /// [`Self::lacks_source`] covers a sole voter.
     fn find_emptied_majority(&self) -> Option<Vec<ReplicaId>> {
-        let is_after_founding = |entry: Option<LogPosition>| entry.is_some_and(|e| e.index > 0);
-        let newest = self.newest.as_ref();
-        let newest = newest.filter(|newest| is_after_founding(newest.report.last_log))?;
-        // A learner's log bounds no fence, so the next leader may lack its entries.
-        let voters = newest.report.voters.iter();
-        let voter_logs = voters.filter_map(|voter| *self.member_logs.get(voter)?);
-        let newest_voter_log = voter_logs.max();
-        // The voters that have elected the first leader have a term before they have an entry.
-        let is_emptied = |voter: &ReplicaId| {
-            let term = self.empty_member_terms.get(voter);
-            term.is_some_and(|&term| term == 0 || is_after_founding(self.missing.committed))
-                || self.lost_positions.get(voter).copied().flatten() > newest_voter_log
-        };
-        let voter_sets = newest.membership.membership().get_joint_config();
-        voter_sets.iter().find_map(|voters| {
-            let emptied = Vec::from_iter(voters.iter().copied().filter(is_emptied));
-            (voters.len() > 1 && 2 * emptied.len() > voters.len()).then_some(emptied)
-        })
+        find_emptied_majority(
+            self.newest.as_ref()?,
+            &self.member_logs,
+            self.missing.committed,
+        )
     }
 
     /// Merges the history of `peer`, and stores its report.
@@ -594,9 +576,7 @@ impl RejoinCoordinator<'_> {
             record_report,
         } = state;
         let own_cluster_id = self.context.identity.get_cluster_id();
-        let (seed_urls, lost_position) = (details.seed_urls.clone(), details.lost_position);
-        // A forked node reports an empty log, but has acknowledged nothing on this branch.
-        let has_empty_log = node.report.last_log.is_none() && !details.is_log_forked;
+        let (seed_urls, log) = (details.seed_urls.clone(), MemberLog::new(&node, &details));
         if let Some(cluster_id) = node.cluster_id {
             self.learn_members(&mut node, details);
             if own_cluster_id.is_none() && self.is_listed() && !self.has_restored_rows() {
@@ -614,12 +594,7 @@ impl RejoinCoordinator<'_> {
                 .leader
                 .is_some_and(|leader| leader != self.context.get_replica());
             self.member_seeds.insert(*replica, seed_urls);
-            match has_empty_log {
-                true => self.empty_member_terms.insert(*replica, node.report.term),
-                false => self.empty_member_terms.remove(replica),
-            };
-            self.lost_positions.insert(*replica, lost_position);
-            self.member_logs.insert(*replica, node.report.last_log);
+            self.member_logs.insert(*replica, log);
             self.record_reports
                 .extend(record_report.map(|report| (*replica, report)));
             let mut rejoin = self.consensus.rejoin.lock();

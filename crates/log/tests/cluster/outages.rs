@@ -123,6 +123,27 @@ pub async fn proceed_without(node: &Node, missing: &Node) -> u32 {
 }
 
 #[tokio::test]
+async fn a_voter_that_has_not_restarted_recovers_an_emptied_majority() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let (survivor, emptied) = cluster.nodes.split_first().unwrap();
+    survivor.upsert("kept").await;
+    cluster.wait_until_converged().await;
+    emptied.iter().for_each(Node::stop);
+    emptied.iter().for_each(Node::erase_directory);
+    let log = survivor.get_log();
+    wait_until("no leader", || log.get_leader().is_none()).await;
+    emptied.iter().for_each(Node::start);
+    for node in emptied {
+        node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
+    }
+    let error = log.proceed_without([0].into()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition, "{error}");
+    log.proceed_without([1].into()).await.unwrap();
+    cluster.wait_until_converged().await;
+    assert!(emptied[0].has_row("kept"));
+}
+
+#[tokio::test]
 async fn a_forced_recovery_includes_a_node_that_missed_a_replacement() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.add_node(3).await;
