@@ -131,6 +131,8 @@ pub(crate) struct Consensus {
     pub(crate) restart_requested: Notify,
     /// Shared by the appends in Raft. While it is held exclusively, a follower commits nothing.
     pub(crate) append_lock: RwLock<()>,
+    /// Held from the last checks of a change of voters until its final entry.
+    pub(crate) membership_change_lock: tokio::sync::Mutex<()>,
     pub(crate) lease: Duration,
 }
 
@@ -184,6 +186,7 @@ impl Consensus {
             catch_up_target: watch::Sender::new(None),
             restart_requested: Notify::new(),
             append_lock: RwLock::new(()),
+            membership_change_lock: tokio::sync::Mutex::new(()),
             lease,
         })
     }

@@ -419,6 +419,12 @@ impl ReplicatedLog {
         self.change_membership(MembershipChange::Add { url }).await
     }
 
+    /// Returns whether this node's newest membership has the voters from before and after a change.
+    pub fn has_joint_membership(&self) -> bool {
+        let view = self.context.view.borrow();
+        view.membership.membership().get_joint_config().len() > 1
+    }
+
     /// Removes `replica`, which may be stopped or the leader.
     pub async fn remove_member(&self, replica: ReplicaId) -> Result<()> {
         self.change_membership(MembershipChange::Remove { replica })

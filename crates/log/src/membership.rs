@@ -1,4 +1,7 @@
-//! Adds, removes and replaces members. The leader carries out a change, by joint consensus.
+//! Adds, removes and replaces members. The leader carries out a change.
+//!
+//! A change that adds a voter has a joint entry, which the witnesses must store before the final
+//! one. A removal has one entry, because only voters of the previous membership can commit it.
 //!
 //! A new member votes only after it has caught up, and no change may leave the voters without a
 //! live quorum, or an earlier membership with too few [witnesses](crate::witnesses).
@@ -6,14 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, join_all};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, LogIdOptionExt};
+use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt, Membership, Precondition};
 use tidegate_core::{Error, ErrorCode, Result};
 
 use crate::admin::{check_is_unused, describe_node, make_precondition_error};
@@ -23,10 +25,11 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{has_conflicting_membership, lacks_membership};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
-use crate::raft_types::{LogId, StoredMembership};
+use crate::raft_types::{LogId, StoredMembership, Types};
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, MembershipChange, Peer, PeerError, Request, RequestError,
 };
+use crate::view::ClusterView;
 use crate::witnesses::WitnessCheck;
 
 /// Covers the download of a large checkpoint.
@@ -38,6 +41,7 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A new member that is at most this many entries behind has caught up.
 const MAX_ENTRY_LAG: u64 = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const ADDITION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Asks the leader to check `change` and to bring its new node up to date.
 pub(crate) async fn request_preparation(
@@ -195,6 +199,7 @@ pub(crate) async fn change_membership(
         added,
         witness_check,
     } = prepare_change(&context, &consensus, change).await?;
+    let _change_guard = consensus.membership_change_lock.lock().await;
     let membership = context.view.borrow().membership.clone();
     let mut voters: BTreeSet<ReplicaId> = membership.voter_ids().collect();
     if voters != checked_voters {
@@ -205,47 +210,126 @@ pub(crate) async fn change_membership(
 
     wait_for_live_quorum(&context, &consensus, &voters, added, &witness_check).await?;
     check_remaining_voters(&context, &voters).await?;
-    // The precondition fails if another change has been made since `membership` was read.
-    let unchanged = [openraft::Precondition::LastMembershipLogId {
-        last_membership_log_id: *membership.log_id(),
-    }];
+    let is_own_removal = removed == Some(context.get_replica()) && added != removed;
+    let mut previous = *membership.log_id();
+    if let Some(joint) = build_joint_membership(&membership, &voters, removed_learner)? {
+        // A removal of this leader pauses the writes for longer.
+        let write_pause = (!is_own_removal).then(|| pause_writes(&context, &consensus, previous));
+        let write_pause = OptionFuture::from(OptionFuture::from(write_pause).await);
+        let joint_step = async {
+            tokio::select! {
+                log_id = commit_joint_entry(&consensus, joint, previous) => log_id,
+                Some(never) = write_pause => match never {},
+            }
+        };
+        previous = Some(run_change_step(&context, &consensus, is_own_removal, joint_step).await?);
+        wait_for_witnesses(&context, &consensus, &witness_check, previous).await?;
+    }
     let change = match removed_learner {
         Some(learner) if added.is_none() => ChangeMembers::RemoveNodes([learner].into()),
-        Some(learner) => ChangeMembers::Batch(vec![
-            ChangeMembers::RemoveNodes([learner].into()),
+        learner => ChangeMembers::Batch(vec![
+            ChangeMembers::RemoveNodes(learner.into_iter().collect()),
             ChangeMembers::ReplaceAllVoters(voters.clone()),
         ]),
-        None => ChangeMembers::ReplaceAllVoters(voters.clone()),
     };
-    let is_own_removal = removed == Some(context.get_replica()) && added != removed;
-    let mut steps = pin!(async {
-        let changed = consensus
-            .raft
-            .change_membership_if(change, false, unchanged);
+    let final_step = async {
+        let changed =
+            (consensus.raft).change_membership_if(change, false, require_membership(previous));
         let log_id = changed.await.map_err(make_interrupted_error)?.log_id;
         request_commit_flushes(&context, &voters, log_id).await;
         Ok(())
-    });
-    // A removal of this leader pauses the writes for longer.
-    let is_promotion = added.is_some() && !is_own_removal;
-    let write_pause =
-        is_promotion.then(|| pause_writes(&context, &consensus, *membership.log_id()));
-    let write_pause = OptionFuture::from(write_pause).await;
-    // Raft proposes the final entry only when `steps` is polled again.
-    let first_step = async {
-        tokio::select! {
-            biased;
-            Some(joint) = wait_for_joint_entry(&consensus, *membership.log_id()) => Ok(Some(joint)),
-            changed = &mut steps => changed.map(|()| None),
-            Some(never) = OptionFuture::from(write_pause) => match never {},
-        }
     };
-    if let Some(joint) = run_change_step(&context, &consensus, is_own_removal, first_step).await? {
-        wait_for_witnesses(&context, &consensus, &witness_check, joint).await?;
-        run_change_step(&context, &consensus, is_own_removal, steps).await?;
-    }
+    run_change_step(&context, &consensus, is_own_removal, final_step).await?;
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
+}
+
+/// Finishes each interrupted addition while this node leads. The status lists the new voter from
+/// the joint entry on, so an operator cannot see that writes still need a quorum without it.
+pub(crate) async fn finish_additions(context: &Arc<Context>, consensus: &Arc<Consensus>) {
+    let find_added_url = |membership: &StoredMembership| {
+        let [first, .., last] = &membership.membership().get_joint_config()[..] else {
+            return None;
+        };
+        let added = last.difference(first).next()?;
+        let is_addition = membership.voter_ids().all(|voter| last.contains(&voter));
+        Some(
+            membership
+                .get_node(added)
+                .filter(|_| is_addition)?
+                .url
+                .clone(),
+        )
+    };
+    loop {
+        let has_addition = |view: &ClusterView| {
+            view.leader == Some(context.get_replica()) && find_added_url(&view.membership).is_some()
+        };
+        context.wait_for_view(has_addition).await;
+        // A running command finishes its own change.
+        drop(consensus.membership_change_lock.lock().await);
+        let url = find_added_url(&consensus.raft.metrics().borrow_watched().membership_config);
+        if let Some(url) = url {
+            let change = MembershipChange::Add { url };
+            let changed = Box::pin(change_membership(
+                context.clone(),
+                consensus.clone(),
+                change,
+            ));
+            if let Err(error) = changed.await {
+                tracing::warn!(%error, "cannot finish the addition of a member");
+            }
+        }
+        tokio::time::sleep(ADDITION_RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns the precondition that no membership entry follows `log_id`.
+fn require_membership(log_id: Option<LogId>) -> [Precondition<Types>; 1] {
+    [Precondition::LastMembershipLogId {
+        last_membership_log_id: log_id,
+    }]
+}
+
+/// Returns the membership between `current` and `voters`, unless one set of `current` contains them.
+///
+/// Raft itself skips it whenever the quorums intersect. A new voter could then complete a quorum
+/// that has too few witnesses.
+fn build_joint_membership(
+    current: &StoredMembership,
+    voters: &BTreeSet<ReplicaId>,
+    removed_learner: Option<ReplicaId>,
+) -> Result<Option<Membership<ReplicaId, Member>>> {
+    let mut voter_sets = current.membership().get_joint_config().clone();
+    if voter_sets.iter().any(|set| voters.is_subset(set)) {
+        return Ok(None);
+    }
+    voter_sets.push(voters.clone());
+    let nodes = current
+        .nodes()
+        .filter(|&(&replica, _)| Some(replica) != removed_learner)
+        .map(|(&replica, member)| (replica, member.clone()));
+    let joint = Membership::new(voter_sets, BTreeMap::from_iter(nodes));
+    joint.map(Some).map_err(make_interrupted_error)
+}
+
+/// Appends `joint` after the membership entry `previous`, and returns its id once it is committed.
+async fn commit_joint_entry(
+    consensus: &Consensus,
+    joint: Membership<ReplicaId, Member>,
+    previous: Option<LogId>,
+) -> Result<LogId> {
+    let raft = &consensus.raft;
+    let committed =
+        raft.append_membership(joint, EntryPayload::Blank, require_membership(previous));
+    let wait = raft.wait(None);
+    tokio::select! {
+        biased;
+        response = committed => Ok(response.map_err(make_interrupted_error)?.log_id),
+        _ = wait.metrics(|metrics| !metrics.state.is_leader(), "step down") => {
+            Err(make_interrupted_error("the leader was lost"))
+        }
+    }
 }
 
 /// Waits until no write is in flight. The returned future lets writes continue once a membership entry
@@ -276,35 +360,16 @@ async fn pause_writes<'a>(
     }
 }
 
-/// Returns the joint membership entry that follows `previous`, or `None` if Raft has stopped.
-async fn wait_for_joint_entry(consensus: &Consensus, previous: Option<LogId>) -> Option<LogId> {
-    let wait = consensus.raft.wait(None);
-    let metrics = wait.metrics(
-        |metrics| {
-            let membership = &metrics.membership_config;
-            *membership.log_id() > previous && membership.membership().get_joint_config().len() > 1
-        },
-        "append the joint entry",
-    );
-    *metrics.await.ok()?.membership_config.log_id()
-}
-
-/// Fails unless enough voters flush the entry `joint` within [`LIVENESS_TIMEOUT`] of its commit. A
+/// Fails unless enough voters flush the committed entry `joint` within [`LIVENESS_TIMEOUT`]. A
 /// voter may have stopped since the change was checked.
 async fn wait_for_witnesses(
     context: &Context,
     consensus: &Consensus,
     witness_check: &WitnessCheck,
-    joint: LogId,
+    joint: Option<LogId>,
 ) -> Result<()> {
-    let wait = consensus.raft.wait(None);
-    let committed = wait.metrics(
-        |metrics| metrics.local_committed >= Some(joint) || !metrics.state.is_leader(),
-        "commit the joint entry",
-    );
-    committed.await.map_err(make_interrupted_error)?;
     let checked = repeat_check(consensus, || {
-        witness_check.check_witnesses(&list_replicas_with_entry(context, consensus, Some(joint)))
+        witness_check.check_witnesses(&list_replicas_with_entry(context, consensus, joint))
     });
     checked.await.map_err(|error| match error.code {
         ErrorCode::FailedPrecondition => make_interrupted_error(error.message),
@@ -398,7 +463,8 @@ async fn wait_for_live_quorum(
     added: Option<ReplicaId>,
     witness_check: &WitnessCheck,
 ) -> Result<()> {
-    let committed = consensus.get_committed();
+    let membership_log_id = *context.view.borrow().membership.log_id();
+    let committed = consensus.get_committed().max(membership_log_id);
     let check_live_voters = || {
         let mut live = list_live_replicas(context, consensus, committed);
         live.extend(added);

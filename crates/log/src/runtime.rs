@@ -241,6 +241,7 @@ async fn run_consensus(
                     member_history::record_unknown_removals(context),
                     report_delivery::maintain_reports(context, &consensus),
                     view::compare_memberships(context, &consensus),
+                    crate::membership::finish_additions(context, &consensus),
                     view::maintain_sole_voter_marker(context)
                 );
             },

@@ -40,6 +40,8 @@ pub enum MembershipRule {
     CheckLastMembership,
     /// The final entry does not wait for the witnesses to store the joint entry.
     SkipJointWait,
+    /// An addition has no joint entry, like a removal.
+    SkipJointEntry,
 }
 
 /// The rule to check and the bounds of the search.
@@ -84,6 +86,15 @@ pub enum Action {
     },
     /// Commits the final entry on these nodes.
     FinishChange(NodeMask),
+    /// Commits a change that has no joint entry.
+    CommitChange {
+        /// The new voters.
+        voters: NodeMask,
+        /// As in [`Self::StartChange`].
+        prepared_nodes: NodeMask,
+        /// The nodes that store the entry.
+        storing_nodes: NodeMask,
+    },
 }
 
 const IS_SAFE: &str = "no voter recovers without a committed entry";
@@ -139,6 +150,28 @@ impl State {
         for node in iter_nodes(storing_nodes) {
             self.log_lengths[node] = self.log.len();
         }
+    }
+
+    fn append_final_entry(&mut self, old: NodeMask, new: NodeMask, storing_nodes: NodeMask) {
+        self.append_entry([new, new], storing_nodes);
+        for node in iter_nodes(old & !new) {
+            (self.seeds[node], self.log_lengths[node]) = (0, 0);
+        }
+    }
+
+    /// Gives `prepared_nodes` and the new ones of `voters` the old and new voters as seeds.
+    fn update_seeds(&mut self, prepared_nodes: NodeMask, voters: NodeMask) {
+        let old = self.get_last_entry()[0];
+        for node in iter_nodes(prepared_nodes | voters & !old) {
+            self.seeds[node] = old | voters;
+        }
+    }
+
+    /// Returns those of `nodes` that have the whole log.
+    fn get_current_nodes(&self, nodes: NodeMask) -> NodeMask {
+        iter_nodes(nodes)
+            .filter(|&node| self.log_lengths[node] == self.log.len())
+            .fold(0, |current, node| current | 1 << node)
     }
 
     /// Returns the nodes that the first `length` entries have removed.
@@ -391,7 +424,19 @@ impl Model for MembershipModel {
             return actions.extend(self.iter_storing_sets([new, new]).map(Action::FinishChange));
         }
         for voters in self.list_next_voters(state) {
+            let is_single_entry = voters & !old == 0
+                || self.rule == MembershipRule::SkipJointEntry && old & !voters == 0;
             for prepared_nodes in iter_choices(old & voters) {
+                if is_single_entry {
+                    actions.extend(self.iter_storing_sets([voters; 2]).map(|storing_nodes| {
+                        Action::CommitChange {
+                            voters,
+                            prepared_nodes,
+                            storing_nodes,
+                        }
+                    }));
+                    continue;
+                }
                 actions.extend(self.iter_storing_sets([old, voters]).map(|storing_nodes| {
                     Action::StartChange {
                         voters,
@@ -412,9 +457,7 @@ impl Model for MembershipModel {
                 prepared_nodes,
                 storing_nodes,
             } => {
-                for node in iter_nodes(prepared_nodes | voters & !old) {
-                    state.seeds[node] = old | voters;
-                }
+                state.update_seeds(prepared_nodes, voters);
                 // The voters that do not store the entry stop just after this check.
                 self.is_change_accepted(&state, voters, voters)
                     .then_some(())?;
@@ -425,16 +468,27 @@ impl Model for MembershipModel {
                 state.append_entry([old, voters], storing_nodes);
             }
             Action::FinishChange(storing_nodes) => {
-                let informed = iter_nodes(new)
-                    .filter(|&node| state.log_lengths[node] == state.log.len())
-                    .fold(storing_nodes, |informed, node| informed | 1 << node);
+                let informed = state.get_current_nodes(new) | storing_nodes;
                 let is_accepted = self.rule == MembershipRule::SkipJointWait
                     || self.is_change_accepted(&state, new, informed);
                 is_accepted.then_some(())?;
-                state.append_entry([new, new], storing_nodes);
-                for node in iter_nodes(old & !new) {
-                    (state.seeds[node], state.log_lengths[node]) = (0, 0);
+                state.append_final_entry(old, new, storing_nodes);
+            }
+            Action::CommitChange {
+                voters,
+                prepared_nodes,
+                storing_nodes,
+            } => {
+                state.update_seeds(prepared_nodes, voters);
+                for node in iter_nodes(voters & !old) {
+                    state.log_lengths[node] = state.log.len();
                 }
+                let informed = state.get_current_nodes(voters);
+                self.is_change_accepted(&state, voters, informed)
+                    .then_some(())?;
+                // The entry counts twice, so that every change has two indexes.
+                state.append_entry([voters; 2], storing_nodes);
+                state.append_final_entry(old, voters, storing_nodes);
             }
         }
         Some(state)

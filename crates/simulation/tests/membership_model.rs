@@ -57,6 +57,7 @@ fn each_weaker_rule_revives_an_earlier_membership() {
         MembershipRule::SkipCheck,
         MembershipRule::CheckLastMembership,
         MembershipRule::SkipJointWait,
+        MembershipRule::SkipJointEntry,
     ] {
         let result = MembershipModel { rule, ..FOUR_NODES }.check();
         assert!(result.is_err(), "{rule:?}");

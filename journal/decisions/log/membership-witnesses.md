@@ -7,7 +7,7 @@ apart. Only the command that changes the membership can prevent the state, and i
 **Decision.** A *witness* of an earlier membership is a current voter that its recovery awaits, and that has stored a later membership.
 Each earlier membership that has a current voter must have more witnesses than a minority of the current voters. One of them then has an intact
 disk, and either answers with the newer log or blocks the recovery by its silence. `find_revivable_membership` checks this before a change, and
-again between its joint and final entries, because a witness can stop after the first check.
+again between its joint and final entries, because a witness can stop after the first check. A removal [has no joint entry](../../bugs/addition-without-joint-entry-loses-write.md).
 
 A change that cannot take the count below the required one is not checked against memberships that already had a current voter. Without that, two
 dead voters of five, whose seeds are unknown, could each block the removal of the other. That exemption [must count the seeds that leave with a voter](../../bugs/removed-seed-owner-revives-membership.md).
@@ -20,7 +20,7 @@ dead voters of five, whose seeds are unknown, could each block the removal of th
 | Let recoveries await learners | Not built: an abandoned `member add` would block every reboot. |
 | Let a sole voter await removed seeds | Not built: every shrunken cluster would stay down after a reboot. |
 
-**Evidence.** The membership model is safe for its three sets of bounds, and finds a loss under each of five weaker rules.
+**Evidence.** The membership model is safe for its three sets of bounds, and finds a loss under each of six weaker rules.
 
 **Costs.** A second replacement needs a restart with updated seeds since the first. [Removed URLs](../../bugs/readded-member-blocks-replacement.md) can be reused for at most half of the voters.
 

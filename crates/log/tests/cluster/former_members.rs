@@ -265,19 +265,20 @@ async fn an_addition_and_a_removal_do_not_bypass_the_refusal_of_a_replacement() 
     assert_change_is_refused(|| log.remove_member(1), "start, replace or remove r2").await;
 }
 
-/// Returns three voters with the learner r3, and the voters' indexes. The first leads, and the last
-/// receives no further entry.
-async fn start_with_learner_and_delayed_witness() -> (Cluster, Vec<usize>) {
-    let mut cluster = Cluster::start(3, |_| {}).await;
+/// Returns `voter_count` voters followed by a learner, and the voters' indexes. The first leads, and
+/// the last receives no further entry.
+async fn start_with_learner_and_delayed_witness(voter_count: u32) -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::start(voter_count, |_| {}).await;
     let order = cluster.order_by_leadership().await;
-    cluster.add_node(3).await.start();
-    let [leader, witness, added] = [order[0], order[2], 3].map(|index| &cluster.nodes[index]);
+    cluster.add_node(voter_count).await.start();
+    let [leader, witness, added] =
+        [order[0], order[order.len() - 1], order.len()].map(|index| &cluster.nodes[index]);
     let log = leader.get_log();
     // A caller that leaves after the first step adds only a learner.
     added.delay_log_delivery(OBSERVATION_PERIOD);
     tokio::select! {
         biased;
-        () = wait_until("a learner", || list_replicas(leader).contains(&3)) => {}
+        () = wait_until("a learner", || list_replicas(leader).contains(&voter_count)) => {}
         result = repeat_change(|| log.add_member(added.get_url())) => panic!("{result:?}"),
     }
     added.delay_log_delivery(Duration::ZERO);
@@ -291,7 +292,7 @@ async fn start_with_learner_and_delayed_witness() -> (Cluster, Vec<usize>) {
 async fn a_leaving_leader_commits_writes_while_it_awaits_a_witness() {
     // If any entry commits between the delay and the command, the change is refused before it begins.
     for _ in 0..20 {
-        let (cluster, order) = start_with_learner_and_delayed_witness().await;
+        let (cluster, order) = start_with_learner_and_delayed_witness(3).await;
         let [leader, added] = [order[0], 3].map(|index| &cluster.nodes[index]);
         let log = leader.get_log();
         let has_joint_entry = || added.get_log().get_status().is_voter;
@@ -311,8 +312,35 @@ async fn a_leaving_leader_commits_writes_while_it_awaits_a_witness() {
 }
 
 #[tokio::test]
+async fn an_addition_to_two_voters_needs_both_and_is_finished_by_the_next_leader() {
+    // If any entry is appended between the delay and the command, the change does not begin.
+    for _ in 0..20 {
+        let (cluster, order) = start_with_learner_and_delayed_witness(2).await;
+        let [leader, witness, added] = [order[0], order[1], 2].map(|index| &cluster.nodes[index]);
+        let log = leader.get_log();
+        let result = tokio::time::timeout(OBSERVATION_PERIOD, log.add_member(added.get_url()));
+        assert!(!matches!(result.await, Ok(Ok(()))));
+        assert!(leader.try_upsert("unwitnessed").await.is_err());
+        if !added.get_log().has_joint_membership() {
+            continue;
+        }
+        cluster.nodes.iter().for_each(Node::stop);
+        cluster.nodes.iter().for_each(Node::start);
+        cluster.wait_until_converged().await;
+        wait_until("the final entry", || {
+            (cluster.nodes.iter()).all(|node| !node.get_log().has_joint_membership())
+        })
+        .await;
+        witness.stop();
+        added.upsert("without-witness").await;
+        return;
+    }
+    panic!("the change never began");
+}
+
+#[tokio::test]
 async fn a_learner_that_reaches_one_of_three_voters_is_cut_off() {
-    let (cluster, order) = start_with_learner_and_delayed_witness().await;
+    let (cluster, order) = start_with_learner_and_delayed_witness(3).await;
     order[..2]
         .iter()
         .for_each(|&index| cluster.nodes[index].stop());
@@ -322,7 +350,7 @@ async fn a_learner_that_reaches_one_of_three_voters_is_cut_off() {
 
 #[tokio::test]
 async fn a_replacement_keeps_the_old_voter_until_a_witness_has_stored_it() {
-    let (cluster, order) = start_with_learner_and_delayed_witness().await;
+    let (cluster, order) = start_with_learner_and_delayed_witness(3).await;
     let [leader, retired, witness, added] =
         [order[0], order[1], order[2], 3].map(|index| &cluster.nodes[index]);
     let (log, replica) = (leader.get_log(), retired.config.member.replica);
