@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id};
-use tidegate_store::file::measure_disk;
 
-const LOG_DIRECTORY_NAME: &str = "log";
+use crate::quarantine::list_data_entries;
+use crate::space::Volumes;
+
+pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
+pub(crate) const ROWS_DIRECTORY_NAME: &str = "rows";
 
 /// What a node holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,7 +73,8 @@ impl NodeConfig {
 
     /// Returns whether the node has neither seeds nor a log, and so starts a cluster of its own.
     pub fn will_found_cluster(&self) -> bool {
-        self.seed_urls.is_empty() && !self.data_directory.join(LOG_DIRECTORY_NAME).exists()
+        let entries = list_data_entries(&self.data_directory.join(LOG_DIRECTORY_NAME));
+        self.seed_urls.is_empty() && entries.is_ok_and(|entries| entries.is_empty())
     }
 
     pub(crate) fn has_peer_seeds(&self) -> bool {
@@ -102,7 +106,9 @@ impl NodeConfig {
                 LogConfig::DEFAULT_OUTAGE_RETENTION_BYTES,
             ),
         };
-        let disk_bytes = measure_disk(&self.data_directory).total_bytes;
+        let disk_bytes = Volumes::measure(&self.data_directory)
+            .get_log_usage()
+            .total_bytes;
         LogConfig {
             seed_urls: self.seed_urls.clone(),
             cluster_secret: self.cluster_secret.clone(),

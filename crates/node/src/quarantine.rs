@@ -10,9 +10,12 @@ use std::path::{Path, PathBuf};
 use tidegate_log::is_sole_voter;
 use tidegate_store::file::{FileFormat, create_directory, read_file, sync_directory, write_file};
 
+use crate::config::{LOG_DIRECTORY_NAME, ROWS_DIRECTORY_NAME};
+use crate::space::RESERVE_NAMES;
+
 /// The prefixes of the directories in which a node sets unusable files aside.
 const QUARANTINE_PREFIXES: [&str; 2] = ["corrupt-", "diverged-"];
-const MOVED_DIRECTORY_NAMES: [&str; 2] = ["log", "rows"];
+const MOVED_DIRECTORY_NAMES: [&str; 2] = [LOG_DIRECTORY_NAME, ROWS_DIRECTORY_NAME];
 /// Holds the name of the quarantine until every file is in it.
 const PENDING_FILE_NAME: &str = "pending-quarantine";
 const PENDING_FORMAT: FileFormat = FileFormat {
@@ -115,12 +118,19 @@ fn rename_directory(source: &Path, target: &Path) -> io::Result<bool> {
         })
 }
 
+/// Returns the entries of `log/` or `rows/` that an emptied volume does not have.
+pub(crate) fn list_data_entries(directory: &Path) -> io::Result<Vec<DirEntry>> {
+    let mut entries = list_entries(directory)?;
+    entries.retain(|entry| {
+        !is_quarantine(entry) && !RESERVE_NAMES.iter().any(|name| entry.file_name() == *name)
+    });
+    Ok(entries)
+}
+
 fn move_entries(source: &Path, target: &Path) -> io::Result<()> {
     create_directory(target)?;
-    for entry in list_entries(source)? {
-        if !is_quarantine(&entry) {
-            fs::rename(entry.path(), target.join(entry.file_name()))?;
-        }
+    for entry in list_data_entries(source)? {
+        fs::rename(entry.path(), target.join(entry.file_name()))?;
     }
     sync_directory(target)?;
     sync_directory(source)

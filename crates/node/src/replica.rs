@@ -19,7 +19,7 @@ use crate::gate::GateSource;
 use crate::quarantine::{move_log_and_rows, resume_pending_move};
 use crate::reads::VersionTimestamp;
 use crate::repair::Repairs;
-use crate::space::{DiskUsage, measure_memory};
+use crate::space::{Volumes, measure_memory};
 
 /// Lag is measured against a confirmation of at most this age, which includes the newest one.
 const CONFIRMATION_AGE: Duration = Duration::from_millis(700);
@@ -48,7 +48,9 @@ impl Replica {
         // Before the store is opened: the files of a later version could look corrupt.
         let required_version = RequiredVersion::open(directory)?;
         // A start writes files too. The monitor repeats a failed attempt.
-        let _ = DiskUsage::measure(directory).update_reserve(directory);
+        for volume in Volumes::measure(directory).all {
+            let _ = volume.usage.update_reserve(&volume.directory);
+        }
         // An interrupted state transfer and the log are applied before the monitor runs.
         tidegate_store::disk::set_cache_bytes(measure_memory(None).get_free_bytes());
         resume_pending_move(directory)?;
@@ -151,7 +153,9 @@ fn open_store(
     config: &NodeConfig,
     progress: &LoadProgress,
 ) -> io::Result<(Arc<Store>, StoreWriter)> {
-    let rows_directory = config.data_directory.join("rows");
+    let rows_directory = config
+        .data_directory
+        .join(crate::config::ROWS_DIRECTORY_NAME);
     // The log is truncated only behind a checkpoint, so a small log needs frequent ones.
     let default_interval_bytes = StoreOptions::default().checkpoint_interval_bytes;
     let options = StoreOptions {

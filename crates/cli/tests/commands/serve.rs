@@ -63,6 +63,7 @@ fn listening_beyond_loopback_needs_tls() {
 #[test]
 fn bad_settings_are_named() {
     let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(directory.path().join("mounted/log/lost+found")).unwrap();
     for (arguments, expected) in [
         ("serve", "--data-dir"),
         (
@@ -84,6 +85,10 @@ fn bad_settings_are_named() {
         ),
         (
             "serve --data-dir new --listen 127.0.0.1:0 --replica 2",
+            "--replica 2 needs --seeds",
+        ),
+        (
+            "serve --data-dir mounted --listen 127.0.0.1:0 --replica 2",
             "--replica 2 needs --seeds",
         ),
         (

@@ -1,4 +1,4 @@
-//! The free bytes and inodes of the data directory's file system, and the files that reserve some.
+//! The free bytes and inodes of a file system, and the files that reserve some.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -20,6 +20,7 @@ const MAX_REQUIRED_INODES: u64 = 1024;
 /// Holds empty directories, each of which takes an inode.
 const INODE_RESERVE_NAME: &str = "reserve-inodes";
 const MAX_RESERVE_INODES: u64 = 32;
+pub(crate) const RESERVE_NAMES: [&str; 2] = [RESERVE_FILE_NAME, INODE_RESERVE_NAME];
 const QUOTA_PROBE_NAME: &str = "quota-probe";
 const QUOTA_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The room under a quota at which writes resume.
@@ -175,26 +176,33 @@ impl Quota {
         self.failed_at.is_some()
     }
 
-    /// Lowers `usage` to what the removal of the reserve frees, until an allocation succeeds.
-    pub fn limit_usage(&mut self, usage: &mut DiskUsage, directory: &Path) {
+    /// Ends the failure once an allocation succeeds in each of `directories`.
+    pub fn probe_directories<'a>(&mut self, mut directories: impl Iterator<Item = &'a Path>) {
+        let allocate_file = |directory: &Path| -> io::Result<()> {
+            let path = directory.join(QUOTA_PROBE_NAME);
+            let file = fs::File::create(&path)?;
+            fs::remove_file(&path)?;
+            Ok(fallocate(
+                file,
+                FallocateFlags::empty(),
+                0,
+                QUOTA_PROBE_BYTES,
+            )?)
+        };
         if self
             .failed_at
             .is_some_and(|time| time.elapsed() >= QUOTA_PROBE_INTERVAL)
         {
-            let path = directory.join(QUOTA_PROBE_NAME);
-            let result = fs::File::create(&path).and_then(|file| {
-                fs::remove_file(&path)?;
-                Ok(fallocate(
-                    file,
-                    FallocateFlags::empty(),
-                    0,
-                    QUOTA_PROBE_BYTES,
-                )?)
-            });
-            self.failed_at = result
-                .is_err_and(|error| is_quota_error(&error))
+            self.failed_at = directories
+                .any(|directory| {
+                    allocate_file(directory).is_err_and(|error| is_quota_error(&error))
+                })
                 .then(Instant::now);
         }
+    }
+
+    /// While the quota is exceeded, lowers `usage` to what the removal of the reserve frees.
+    pub fn limit_usage(&self, usage: &mut DiskUsage) {
         if self.is_exceeded() {
             usage.available_bytes = usage.available_bytes.min(usage.get_reserve_bytes() / 2);
             usage.available_inodes = usage.available_inodes.min(MAX_RESERVE_INODES / 2);

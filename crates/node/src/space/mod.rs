@@ -13,6 +13,7 @@ mod memory_alarm;
 mod shard_memory;
 #[cfg(test)]
 mod tests;
+mod volumes;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -26,12 +27,13 @@ use tidegate_log::{Resource, format_node_id, may_grow_data};
 pub(crate) use tidegate_shard::{MEMORY_ALARM_RATIO, MEMORY_EXHAUSTED_RATIO, has_memory_alarm};
 use tokio::task::{JoinHandle, spawn_blocking};
 
-pub(crate) use self::disk::DiskUsage;
+pub(crate) use self::disk::RESERVE_NAMES;
 use self::disk::{Quota, is_quota_error};
 pub(crate) use self::memory::{MemoryUsage, measure_memory};
 pub(crate) use self::memory_alarm::MemoryAlarm;
 pub(crate) use self::shard_memory::LayoutMemory;
 use self::shard_memory::{WriteHistory, WriteLimit};
+pub(crate) use self::volumes::Volumes;
 use crate::LogNode;
 
 pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
@@ -235,21 +237,7 @@ fn count_rows(node: &LogNode) -> usize {
 impl Monitor {
     fn run_step(&mut self, node: &Arc<LogNode>) {
         let faults = *node.space.faults.lock();
-        let mut disk = DiskUsage::measure(&node.data_directory);
-        disk.available_bytes = faults.available_disk_bytes.unwrap_or(disk.available_bytes);
-        if node.replica.log.take_quota_error() {
-            self.quota.record_failure();
-        }
-        self.quota.limit_usage(&mut disk, &node.data_directory);
-        let store = &node.replica.store;
-        store.set_scarce_disk_bytes(disk.is_low().then(|| disk.get_checkpoint_limit_bytes()));
-        disk.unsaved_bytes = store.get_unsaved_bytes();
-        if let Err(error) = disk.update_reserve(&node.data_directory) {
-            tracing::debug!(%error, "cannot update the disk reserve");
-            if is_quota_error(&error) {
-                self.quota.record_failure();
-            }
-        }
+        let (store, volumes) = (&node.replica.store, self.maintain_volumes(node, faults));
         let memory = measure_memory(faults.memory_limit_bytes);
         let free_bytes = memory.get_free_bytes();
         tidegate_store::disk::set_cache_bytes(free_bytes);
@@ -271,11 +259,15 @@ impl Monitor {
             .write_limit
             .store(self.layout_memory.find_write_limit().map(Arc::new));
 
+        let usages = || volumes.all.iter().map(|volume| volume.usage);
         let status = SpaceStatus {
             memory_used_ratio: memory.get_used_ratio(),
-            available_disk_bytes: disk.available_bytes,
-            alarm: self.find_alarm(node, memory, disk, alarm_node_id),
-            is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO || disk.is_exhausted(),
+            available_disk_bytes: usages()
+                .map(|disk| disk.available_bytes)
+                .fold(u64::MAX, u64::min),
+            alarm: self.find_alarm(node, memory, &volumes, alarm_node_id),
+            is_exhausted: memory.get_used_ratio() >= MEMORY_EXHAUSTED_RATIO
+                || usages().any(|disk| disk.is_exhausted()),
         };
         self.save_layout_memory(node);
         let previous = std::mem::replace(&mut *node.space.status.lock(), status.clone());
@@ -290,16 +282,42 @@ impl Monitor {
         {
             let previous_row_count = std::mem::replace(&mut self.row_count, count_rows(node));
             self.release_memory();
-            self.release_disk_space(node, disk, self.row_count < previous_row_count);
+            self.release_disk_space(node, &volumes, self.row_count < previous_row_count);
             self.released_at = Some(Instant::now());
         }
+    }
+
+    /// Measures the file systems, and adapts their reserves and the next checkpoint to them.
+    fn maintain_volumes(&mut self, node: &LogNode, faults: SpaceFaults) -> Volumes {
+        let mut volumes = Volumes::measure(&node.data_directory);
+        if node.replica.log.take_quota_error() {
+            self.quota.record_failure();
+        }
+        self.quota
+            .probe_directories(volumes.all.iter().map(|volume| volume.directory.as_path()));
+        for disk in volumes.all.iter_mut().map(|volume| &mut volume.usage) {
+            disk.available_bytes = faults.available_disk_bytes.unwrap_or(disk.available_bytes);
+            self.quota.limit_usage(disk);
+        }
+        let (store, disk) = (&node.replica.store, volumes.get_rows_usage());
+        store.set_scarce_disk_bytes(disk.is_low().then(|| disk.get_checkpoint_limit_bytes()));
+        volumes.set_unsaved_bytes(store.get_unsaved_bytes());
+        for volume in &volumes.all {
+            if let Err(error) = volume.usage.update_reserve(&volume.directory) {
+                tracing::debug!(%error, "cannot update the disk reserve");
+                if is_quota_error(&error) {
+                    self.quota.record_failure();
+                }
+            }
+        }
+        volumes
     }
 
     fn find_alarm(
         &mut self,
         node: &LogNode,
         memory: MemoryUsage,
-        disk: DiskUsage,
+        volumes: &Volumes,
         alarm_node_id: Option<String>,
     ) -> Option<(Resource, String)> {
         let (ratio, node_id) = (memory.get_used_ratio(), &node.reader.node_id);
@@ -313,7 +331,7 @@ impl Monitor {
             (Resource::Memory, usage)
         } else if self.quota.is_exceeded() {
             (Resource::Disk, "a disk quota is exceeded".to_owned())
-        } else if let Some(shortage) = disk.describe_shortage() {
+        } else if let Some(shortage) = volumes.describe_shortage() {
             (Resource::Disk, shortage)
         } else {
             let node_id = alarm_node_id?;
@@ -365,14 +383,16 @@ impl Monitor {
     }
 
     /// Gives up the retained log and the slack of compaction, before the alarm is needed.
-    fn release_disk_space(&mut self, node: &LogNode, disk: DiskUsage, has_deleted_rows: bool) {
+    fn release_disk_space(&mut self, node: &LogNode, volumes: &Volumes, has_deleted_rows: bool) {
         let (store, log) = (&node.replica.store, node.replica.log.clone());
+        let disk = volumes.get_rows_usage();
         let is_low = disk.is_low();
         let was_low = std::mem::replace(&mut self.was_disk_low, is_low);
         if is_low && (has_deleted_rows || !was_low || disk.is_checkpoint_due()) {
             store.request_checkpoint();
         }
-        if is_low
+        let disk = volumes.get_log_usage();
+        if disk.is_low()
             && log.get_status().log_bytes > disk.available_bytes.max(disk.get_reserve_bytes()) / 4
             && self.log_purge.as_ref().is_none_or(JoinHandle::is_finished)
         {
