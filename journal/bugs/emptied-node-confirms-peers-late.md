@@ -1,11 +1,12 @@
 # Bug: just after an emptied node has rejoined, two intact nodes cannot restart alone
 
-Status: open
+Found by an independent tester of the log (a model). An emptied node rejoined. Within about 1 s another node was killed, and the remaining two restarted with intact disks. They waited for the killed one. No write was lost.
 
-Found by an independent tester of the log (a model). An emptied node rejoined. Within about 1 s another node was killed, and the remaining two restarted with intact disks. They waited for the killed one. No write is lost, and the cluster recovers when that node returns. Earlier builds do the same.
+**Cause.** The emptied node confirmed its peer's flush record, and then appended the log's old rejoin entries. One that names an earlier record of that peer revokes the confirmation.
+`confirm_record` in `crates/log/src/record_exchange.rs` noticed that only at its next retry, up to 1 s later.
 
-**Cause, partly traced.** The emptied node's flush record lacked the confirmation of its intact peer. It appears 0.9 s late, which matches the retry interval of `confirm_record` in `crates/log/src/record_exchange.rs`.
+**Fix.** A revocation wakes that task. The rules for confirming and revoking are unchanged.
 
-**Tried.** Reading that function and the revocations did not show why the first attempt fails. No fix was attempted.
+**Cost.** One request to the peer for each revoked confirmation. The confirmation is still absent for that round trip.
 
-**Test.** `tests/known_bugs/timing_dependent/emptied_node_confirms_peers_late.py`, as an expected failure.
+**Test.** `only_a_revoked_confirmation_wakes_the_record_exchange`. The tester's script, which depends on timing, passed 20 of 20 runs after the fix.

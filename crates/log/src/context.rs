@@ -97,8 +97,6 @@ pub(crate) struct Context {
     /// Makes a recovering node ask its peers now.
     pub(crate) admission_wakeup: Notify,
     pub(crate) record_file: Option<Arc<RecordFile>>,
-    /// Makes an admitted node ask now for the flush records that it has not confirmed.
-    pub(crate) record_wakeup: watch::Sender<()>,
     pub(crate) pacer: Pacer,
     /// Signals that this follower has flushed entries and is about to acknowledge them.
     pub(crate) entries_flushed: Notify,
@@ -170,7 +168,6 @@ impl Context {
             consensus: ArcSwapOption::empty(),
             admission_wakeup: Notify::new(),
             record_file: open_record_file(&config),
-            record_wakeup: watch::Sender::default(),
             pacer: Pacer::default(),
             entries_flushed: Notify::new(),
             checkpoint_leases: CheckpointLeases::default(),

@@ -45,7 +45,7 @@ pub(crate) async fn confirm_peer_records(context: &Arc<Context>, consensus: &Con
 }
 
 async fn confirm_record(context: &Arc<Context>, record_file: &RecordFile, peer: &Member) {
-    let mut wakeup = context.record_wakeup.subscribe();
+    let mut wakeup = record_file.wakeup.subscribe();
     if record_file.has_confirmation(peer.replica) {
         // The request makes the peer ask for this node's record.
         fetch_record_report(context, peer).await;
@@ -80,12 +80,14 @@ pub(crate) async fn fetch_record_report(
 /// Answers [`Request::FetchRecordReport`]. A peer sends it as soon as it is admitted, so it also
 /// makes this node ask for the records that it lacks.
 pub(crate) fn report_record(context: &Context) -> RecordReport {
-    context.record_wakeup.send_replace(());
+    let record_file = context.record_file.as_ref();
+    if let Some(record_file) = record_file {
+        record_file.wakeup.send_replace(());
+    }
     let is_admitted = context
         .consensus
         .load_full()
         .is_some_and(|consensus| *consensus.has_stored_fence.borrow());
-    let record_file = context.record_file.as_ref();
     RecordReport {
         record_id: context.get_record_id(),
         is_admitted,

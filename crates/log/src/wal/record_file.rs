@@ -19,6 +19,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::config::{Member, ReplicaId};
 use crate::rejoin::{Fence, FlushRecord, FlushedState, RecordId};
@@ -45,6 +46,8 @@ pub(crate) struct RecordFile {
     pub(super) path: PathBuf,
     file: File,
     state: Mutex<State>,
+    /// Makes an admitted node ask now for the records that it has not confirmed.
+    pub(crate) wakeup: watch::Sender<()>,
 }
 
 impl RecordFile {
@@ -73,6 +76,7 @@ impl RecordFile {
                 content,
                 revocation_counts: BTreeMap::new(),
             }),
+            wakeup: watch::Sender::default(),
         };
         // The first write allocates the file's page, so a full file system fails no later one.
         let written = record_file.write_content(&record_file.state.lock().content);
@@ -150,7 +154,10 @@ impl RecordFile {
     ) -> io::Result<()> {
         let mut state = self.state.lock();
         if record_id.is_none() || state.content.confirmations.get(&peer) != record_id.as_ref() {
-            state.content.confirmations.remove(&peer);
+            // An old rejoin entry can revoke the peer's current record, which is then confirmed again.
+            if state.content.confirmations.remove(&peer).is_some() {
+                self.wakeup.send_replace(());
+            }
             state
                 .revocation_counts
                 .entry(peer)

@@ -305,6 +305,20 @@ fn opening_a_log_keeps_the_record_of_an_absent_log() {
 }
 
 #[tokio::test]
+async fn only_a_revoked_confirmation_wakes_the_record_exchange() {
+    let root = tempfile::tempdir().unwrap();
+    let (wal, _guard) = open_with_record(root.path(), "log");
+    let record_file = wal.shared.record_file.clone().unwrap();
+    let revocation_count = record_file.get_revocation_count(1);
+    record_file.confirm_record(1, 7, revocation_count).unwrap();
+    for (record_id, expected) in [(Some(7), false), (Some(8), true), (None, false)] {
+        let wakeup = record_file.wakeup.subscribe();
+        record_file.revoke_other_records(1, record_id).unwrap();
+        assert_eq!(wakeup.has_changed().unwrap(), expected, "{record_id:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_rejoin_entry_revokes_the_confirmation_of_any_other_record() {
     let with_record = |record_id| Proposal::RejoinWithRecord {
         replica: 1,
