@@ -80,9 +80,10 @@ pub(crate) struct Context {
     pub(crate) local_clock: LocalClock,
     pub(crate) receipt_times: Arc<ReceiptTimes>,
     pub(crate) write_history: Mutex<WriteHistory>,
+    pub(crate) unapplied_batches: UnappliedBatches,
     /// One permit for each batch that may be in flight.
     pub(crate) batch_permits: Arc<Semaphore>,
-    /// Keeps the order of the batches that wait for the start of this leader's term.
+    /// Keeps the order of the batches that wait for the start of this leader's term, or for a version entry.
     pub(crate) term_start_lock: tokio::sync::Mutex<()>,
     pub(crate) peers: PeerPool,
     /// Set before any task starts.

@@ -24,7 +24,8 @@ pub struct EpochStart {
     pub epoch: u32,
     /// The last timestamp of the log that the epoch recovered.
     pub recovered_timestamp: Timestamp,
-    /// The term of that log's last entry, within its epoch. Release 0.3 stores none, which reads as 0.
+    /// The term of that log's last entry, within its epoch. It is 0 unless that log proves that
+    /// cluster version 4 was committed, and with it that every lost write's token has a term.
     #[serde(skip)]
     pub recovered_term: u32,
 }
@@ -172,6 +173,14 @@ impl Identity {
         }
         let epoch_starts = self.epoch_starts.load();
         match epoch_starts.iter().find(|start| start.epoch > token.epoch) {
+            Some(start) if start.recovered_term == 0 => {
+                let message = format!(
+                    "token precedes epoch {}, which began below cluster version 4 and so cannot \
+                     tell whether it recovered the token's writes",
+                    start.epoch
+                );
+                Err(Error::new(ErrorCode::InvalidToken, message))
+            }
             Some(start) if !start.has_recovered(term, timestamp) => {
                 let message = format!(
                     "token has timestamp {timestamp} and term {term}, but epoch {} recovered the \

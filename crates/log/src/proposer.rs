@@ -373,6 +373,8 @@ async fn append_batch(
     mut positions: CommandPositions,
     repeats: &mut Repeats,
 ) -> Outcome {
+    // Nothing follows an uncommitted version entry. `EpochStart::recovered_term` relies on that.
+    let guard = context.term_start_lock.lock().await;
     if !start_term(context).await {
         return Outcome::Refused;
     }
@@ -384,6 +386,7 @@ async fn append_batch(
             return Outcome::Refused;
         }
     }
+    drop(guard);
     // No wait may follow the lookup, or a first copy could be applied and purged meanwhile.
     *repeats = remove_repeated_rows(&context.store, &mut batch);
     // An index node adds a `request_id`. Its repeat must not conflict with its own first copy.
@@ -401,7 +404,6 @@ async fn append_batch(
 /// A log with a timestamp of some term then has every entry of the earlier terms that will ever
 /// commit. [`crate::EpochStart::has_recovered`] relies on that, and [`remove_repeated_rows`] on the stored results.
 async fn start_term(context: &Context) -> bool {
-    let _guard = context.term_start_lock.lock().await;
     let Some(consensus) = context.consensus.load_full() else {
         return false;
     };

@@ -413,10 +413,16 @@ impl Applier {
         let (epoch, term) = split_term(get_term(&log_id));
         let is_new_epoch = epoch > state.get_epoch();
         if is_new_epoch {
+            let recovered_timestamp = store.get_applied_timestamp();
+            // A leader appends a later timestamp only after the version entry has committed.
+            let has_terms = store
+                .get_current_version_timestamp()
+                .is_some_and(|timestamp| timestamp < recovered_timestamp);
+            let last_entry = previous.as_ref().filter(|_| has_terms);
             state.epoch_starts.push(EpochStart {
                 epoch,
-                recovered_timestamp: store.get_applied_timestamp(),
-                recovered_term: split_term(previous.as_ref().map_or(0, get_term)).1,
+                recovered_timestamp,
+                recovered_term: split_term(last_entry.map_or(0, get_term)).1,
             });
         }
         let is_new_term =

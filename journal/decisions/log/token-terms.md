@@ -40,6 +40,6 @@ installs a checkpoint: both had relied on the order of timestamps too. A coordin
 - Clients before 0.3 refuse format 2, so they must be upgraded first. A merge spans four epochs instead of nine.
 - A new leader's first write waits for one more commit.
 - A read on a lagging index can carry a later term than its watermark needs. Its token is refused if that whole term is lost.
-- Tokens from below version 4 are judged by their timestamps alone, now without the rules for clocks.
+- Tokens from below version 4 are [all refused](../../bugs/termless-token-hides-lost-write.md) by an epoch that begins below it.
 
 Timestamps no longer trail the clock by a heartbeat, or jump ahead at a failover.

@@ -378,6 +378,49 @@ async fn a_slow_clock_after_a_restart_does_not_validate_lost_tokens() {
 }
 
 #[tokio::test]
+async fn a_recovered_log_without_a_committed_version_4_validates_no_lost_token() {
+    for version_limit in [3, 4] {
+        let cluster = Cluster::start(3, select_file_transfer).await;
+        let order = cluster.order_by_leadership().await;
+        let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
+        deposed.upsert("kept").await;
+        cluster.wait_until_converged().await;
+        for node in [emptied, missing, deposed] {
+            node.get_log().set_faults(LogFaults {
+                clock_offset_ms: 100_000,
+                log_delivery_delay: TIMEOUT,
+                ..LogFaults::default()
+            });
+        }
+        for index in 0..10 {
+            let log = deposed.get_log();
+            // By then the leader has read the clocks of its followers.
+            if index == 4 {
+                log.raise_cluster_version(version_limit).await.unwrap();
+            }
+            let deadline = Instant::now() + Duration::from_millis(100);
+            let command = encode_write(&["uncommitted"], &[]);
+            log.propose(command, deadline).await.unwrap_err();
+        }
+        cluster.nodes.iter().for_each(Node::stop);
+        [emptied, missing].into_iter().for_each(Node::start);
+        let lost = missing.upsert("lost").await;
+        // A successor that has not learned of version 4 issues this term.
+        let identity = missing.get_log().get_cluster_identity().unwrap();
+        let lost_term = identity.with_term(0);
+        cluster.nodes.iter().for_each(Node::stop);
+
+        recover_and_write([deposed, emptied, missing], 0, "last").await;
+        assert!(!deposed.has_row("lost"));
+        let log = deposed.get_log();
+        let error = log.check_token(lost_term, lost).unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidToken, "{version_limit}");
+        let last = deposed.upsert("last").await;
+        log.check_token(log.get_read_term().unwrap(), last).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn no_checkpoint_replaces_lost_writes_that_precede_the_recovered_timestamp() {
     let cluster = Cluster::start(3, limit_retention).await;
     let order = cluster.order_by_leadership().await;
