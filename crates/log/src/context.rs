@@ -15,7 +15,7 @@ use tidegate_core::BuildVersion;
 use tidegate_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::arrival::{ArrivalClock, LocalClock, ReceiptTimes, WriteHistory};
+use crate::arrival::{ArrivalClock, LocalClock, ReceiptTimes, UnappliedBatches, WriteHistory};
 use crate::callers::Callers;
 use crate::catch_up::is_behind_retained_log;
 use crate::checksums::Checksums;
@@ -157,6 +157,7 @@ impl Context {
             local_clock: LocalClock::new(config.member.replica),
             receipt_times: Arc::default(),
             write_history: Mutex::default(),
+            unapplied_batches: UnappliedBatches::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
             term_start_lock: tokio::sync::Mutex::default(),
             peers: PeerPool::default(),

@@ -436,17 +436,24 @@ async fn append_entry(context: &Context, batch: CommandBatch) -> Outcome {
     let timestamp = context
         .clock
         .propose_timestamp(membership.voter_ids(), &batch, &context.store);
-    let write = consensus
-        .raft
-        .client_write(Proposal::Commands { timestamp, batch });
+    let guard = context.unapplied_batches.insert_batch(batch.clone());
+    let mut write = Box::pin(async move {
+        let _guard = guard;
+        let proposal = Proposal::Commands { timestamp, batch };
+        consensus.raft.client_write(proposal).await
+    });
     tokio::select! {
         biased;
-        result = write => match result {
+        result = &mut write => match result {
             Ok(response) => Outcome::Applied(response.data),
             Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Outcome::Refused,
             Err(_) => make_leader_lost_outcome(),
         },
-        () = context.wait_for_leader_loss(context.get_replica()) => make_leader_lost_outcome(),
+        () = context.wait_for_leader_loss(context.get_replica()) => {
+            // The leadership can resume in the same term, with the entry still unapplied.
+            tokio::spawn(write);
+            make_leader_lost_outcome()
+        }
     }
 }
 

@@ -505,7 +505,11 @@ impl Applier {
         let receipt_time = context.receipt_times.take_time(index);
         let mut history = context.write_history.lock();
         match receipt_time {
-            _ if is_own_entry => history.record_entry(changes, now, stall_start),
+            _ if is_own_entry => {
+                // An entry that is appended at the end of a stall can have been sent during it.
+                let due_at = stall_start.map(|start| start.max(receipt_time.unwrap_or(now)));
+                history.record_entry(changes, now, due_at);
+            }
             Some(time) => history.record_entry(changes, time, None),
             None => history.record_unknown_changes(None),
         }

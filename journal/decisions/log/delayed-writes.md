@@ -15,6 +15,7 @@ Plain HTTP callers set no `request_id`, and retry on another node after a timeou
    a stall, or at an outage: 300 ms without contact with a leader or, on a leader, with a quorum. So backpressure, a slow disk and a long preparation are no delay.
 4. Each replica keeps the times of its last 32,768 entries, and hashes of their last 524,288 rows. An entry of another leader has the time of its receipt.
    The leader refuses the write if one of its rows changed over 200 ms after the position, or if it cannot tell.
+   [Commands that it has yet to apply](../../bugs/delayed-write-passes-unapplied-delete.md) count too.
 
 No logged command changes. A write that is still queued when its caller disconnects is dropped.
 

@@ -172,60 +172,94 @@ impl WriteHistory {
         last_time_ms.max(self.unknown_until_ms) > Some(cutoff_ms)
     }
 
-    /// Returns for each of `writes` whether a conflicting change may have followed its cutoff.
-    /// Their aliases must be resolved.
-    pub(super) fn find_conflicts(&self, writes: &[(Command<'_>, i64)]) -> Vec<bool> {
-        let earliest_ms = writes.iter().map(|write| write.1).min().unwrap_or(i64::MAX);
-        let mut tested_keys = Vec::new();
-        for (command, _) in writes {
-            visit_keys(command, command.collection, |key| {
-                tested_keys.extend([key, key & !ROW_MASK | ALL_ROWS])
-            });
-        }
-        tested_keys.sort_unstable();
-
-        // The time of the last change of each tested key, and of any row of each collection.
-        let (mut key_changes, mut row_changes) = (HashMap::new(), HashMap::new());
-        let (mut keys, mut last_collection) = (self.keys.iter().rev(), None);
-        let entries = self.entries.iter().rev();
-        for entry in entries.take_while(|entry| entry.time_ms > earliest_ms) {
-            for &key in keys.by_ref().take(entry.key_count) {
-                if tested_keys.binary_search(&key).is_ok() {
-                    key_changes.entry(key).or_insert(entry.due_at_ms);
-                }
-                let collection = key & !ROW_MASK;
-                if key & ROW_MASK != DEFINITION
-                    && last_collection.replace(collection) != Some(collection)
-                {
-                    row_changes.entry(collection).or_insert(entry.due_at_ms);
-                }
-            }
-        }
-
-        let find_last_change = |command: &Command<'_>| {
-            let mut last_change = self.unknown_until_ms.as_ref();
-            if matches!(
-                command.operation,
-                Operation::CommitRestore(_) | Operation::CommitRestoreWithAliases(..)
-            ) {
-                last_change = last_change.max(row_changes.values().max());
-            }
-            visit_keys(command, command.collection, |key| {
-                let collection = key & !ROW_MASK;
-                last_change = last_change
-                    .max(key_changes.get(&key))
-                    .max(match key & ROW_MASK {
-                        ALL_ROWS => row_changes.get(&collection),
-                        DEFINITION => None,
-                        _ => key_changes.get(&(collection | ALL_ROWS)),
-                    });
-            });
-            last_change.copied()
+    /// Returns the changes that can conflict with `writes`, each of which has a cutoff and a resolved alias.
+    pub(super) fn find_last_changes<'a, 'b: 'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a Command<'b>, i64)>,
+    ) -> LastChanges {
+        let mut changes = LastChanges {
+            unknown_until_ms: self.unknown_until_ms,
+            ..LastChanges::default()
         };
-        writes
-            .iter()
-            .map(|(command, cutoff_ms)| find_last_change(command) > Some(*cutoff_ms))
-            .collect()
+        let mut earliest_ms = i64::MAX;
+        for (command, cutoff_ms) in writes {
+            earliest_ms = earliest_ms.min(cutoff_ms);
+            visit_keys(command, command.collection, |key| {
+                let keys = [key, key & !ROW_MASK | ALL_ROWS];
+                changes.tested_keys.extend(keys);
+            });
+        }
+        changes.tested_keys.sort_unstable();
+
+        let (mut keys, entries) = (self.keys.iter().rev(), self.entries.iter().rev());
+        for entry in entries.take_while(|entry| entry.time_ms > earliest_ms) {
+            let keys = keys.by_ref().take(entry.key_count);
+            changes.record_keys(keys.copied(), entry.due_at_ms);
+        }
+        changes
+    }
+}
+
+/// The time of the last change of each tested key, and of any row of each collection.
+#[derive(Default)]
+pub(super) struct LastChanges {
+    /// In ascending order.
+    tested_keys: Vec<u64>,
+    key_changes: HashMap<u64, i64>,
+    row_changes: HashMap<u64, i64>,
+    unknown_until_ms: Option<i64>,
+}
+
+impl LastChanges {
+    fn record_keys(&mut self, keys: impl Iterator<Item = u64>, time_ms: i64) {
+        let record_time = |times: &mut HashMap<u64, i64>, key| {
+            let last_ms = times.entry(key).or_insert(time_ms);
+            *last_ms = time_ms.max(*last_ms);
+        };
+        let mut last_collection = None;
+        for key in keys {
+            if self.tested_keys.binary_search(&key).is_ok() {
+                record_time(&mut self.key_changes, key);
+            }
+            let collection = key & !ROW_MASK;
+            if key & ROW_MASK != DEFINITION
+                && last_collection.replace(collection) != Some(collection)
+            {
+                record_time(&mut self.row_changes, collection);
+            }
+        }
+    }
+
+    /// Records what the unapplied `command`, whose alias is resolved, may change at `time_ms`.
+    pub(super) fn record_command(&mut self, command: &Command<'_>, time_ms: i64) {
+        let mut changes = ChangedKeys::default();
+        changes.add_command(command, command.collection);
+        if changes.has_renaming {
+            self.unknown_until_ms = self.unknown_until_ms.max(Some(time_ms));
+        }
+        self.record_keys(changes.keys.into_iter(), time_ms);
+    }
+
+    /// Returns whether a change that conflicts with the tested `command` may have followed `cutoff_ms`.
+    pub(super) fn has_conflict(&self, command: &Command<'_>, cutoff_ms: i64) -> bool {
+        let mut last_change = self.unknown_until_ms.as_ref();
+        if matches!(
+            command.operation,
+            Operation::CommitRestore(_) | Operation::CommitRestoreWithAliases(..)
+        ) {
+            last_change = last_change.max(self.row_changes.values().max());
+        }
+        visit_keys(command, command.collection, |key| {
+            let collection = key & !ROW_MASK;
+            last_change = last_change
+                .max(self.key_changes.get(&key))
+                .max(match key & ROW_MASK {
+                    ALL_ROWS => self.row_changes.get(&collection),
+                    DEFINITION => None,
+                    _ => self.key_changes.get(&(collection | ALL_ROWS)),
+                });
+        });
+        last_change > Some(&cutoff_ms)
     }
 }
 
@@ -283,8 +317,16 @@ mod tests {
         history
     }
 
+    fn find_conflicts(history: &WriteHistory, writes: &[(Command<'_>, i64)]) -> Vec<bool> {
+        let writes = writes
+            .iter()
+            .map(|(command, cutoff_ms)| (command, *cutoff_ms));
+        let changes = history.find_last_changes(writes.clone());
+        Vec::from_iter(writes.map(|(command, cutoff_ms)| changes.has_conflict(command, cutoff_ms)))
+    }
+
     fn is_refused(history: &WriteHistory, write: &Command<'_>, cutoff_ms: i64) -> bool {
-        history.is_delayed(cutoff_ms) && history.find_conflicts(&[(write.clone(), cutoff_ms)])[0]
+        history.is_delayed(cutoff_ms) && find_conflicts(history, &[(write.clone(), cutoff_ms)])[0]
     }
 
     #[test]
@@ -315,7 +357,7 @@ mod tests {
         ];
         let writes = commands.clone().map(|command| (command, CUTOFF_MS));
         for (change, expected) in commands.iter().zip(expected_conflicts) {
-            let conflicts = create_history(change, 2_000, None).find_conflicts(&writes);
+            let conflicts = find_conflicts(&create_history(change, 2_000, None), &writes);
             let indexes = Vec::from_iter((0..writes.len()).filter(|&index| conflicts[index]));
             assert_eq!(indexes, expected, "{change:?}");
         }

@@ -13,6 +13,7 @@ mod clock;
 mod history;
 mod receipts;
 mod refusal;
+mod unapplied;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use self::clock::{ArrivalClock, MIN_STALL_DURATION};
 pub(crate) use self::history::{ChangedKeys, WriteHistory};
 pub(crate) use self::receipts::ReceiptTimes;
 pub(crate) use self::refusal::Refusals;
+pub(crate) use self::unapplied::UnappliedBatches;
 use crate::config::ReplicaId;
 use crate::consensus::{Consensus, HEARTBEAT_INTERVAL};
 use crate::context::Context;

@@ -2,6 +2,7 @@
 
 mod capacity;
 mod checksums;
+mod delayed_writes;
 mod epochs;
 mod failed_steps;
 mod failover;

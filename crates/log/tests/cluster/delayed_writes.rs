@@ -1,0 +1,95 @@
+//! Delayed writes without a `request_id`, against changes that the leader has yet to apply.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidegate_core::{Command, ErrorCode};
+use tidegate_log::host::read_boot_time;
+use tidegate_log::{Arrival, CommandBatchBuilder, LogFaults, LogTime, MIN_STALL_DURATION};
+
+use crate::harness::*;
+
+/// Returns a sole voter, and the arrival of a write that a fault has delayed since its last change.
+async fn start_with_delayed_arrival() -> (Cluster, Arrival) {
+    let cluster = Cluster::start(1, |_| {}).await;
+    cluster.nodes[0].upsert("row").await;
+    let (log, now) = (cluster.nodes[0].get_log(), read_boot_time());
+    let position = LogTime {
+        is_fault_start: true,
+        ..log.get_arrival_clock().locate_time(now, now)
+    };
+    tokio::time::sleep(MIN_STALL_DURATION + Duration::from_millis(50)).await;
+    (cluster, Arrival::from_position(position, now))
+}
+
+fn encode_upsert(id: &str) -> Bytes {
+    encode_write(&[id], &[])
+}
+
+fn encode_delete(id: &str) -> Bytes {
+    encode_write(&[""; 0], &[id])
+}
+
+/// Submits `commands` as one batch, with `arrival` for all but the first, and returns their error codes.
+async fn commit_batch(node: &Node, commands: &[Bytes], arrival: Arrival) -> Vec<Option<ErrorCode>> {
+    let mut batch = CommandBatchBuilder::default();
+    for command in commands {
+        batch.push(|bytes| bytes.extend_from_slice(command));
+    }
+    let arrivals = (1..commands.len()).map(|index| (index, arrival)).collect();
+    let deadline = Instant::now() + TIMEOUT;
+    let results = node
+        .get_log()
+        .submit_batch(batch.finish(), arrivals, deadline);
+    let results = results.await.unwrap().into_iter();
+    results.map(|result| Some(result.err()?.code)).collect()
+}
+
+#[tokio::test]
+async fn a_delayed_write_conflicts_with_an_earlier_command_of_its_batch() {
+    let (cluster, arrival) = start_with_delayed_arrival().await;
+    let commands = [
+        encode_delete("row"),
+        encode_upsert("row"),
+        encode_upsert("other"),
+    ];
+    assert_eq!(
+        commit_batch(&cluster.nodes[0], &commands, arrival).await,
+        [None, Some(ErrorCode::Unavailable), None]
+    );
+    assert!(!cluster.nodes[0].has_row("row"));
+}
+
+#[tokio::test]
+async fn a_delayed_copy_does_not_conflict_with_its_unapplied_first_copy() {
+    let (cluster, arrival) = start_with_delayed_arrival().await;
+    let upsert = encode_upsert("row");
+    let command = Command {
+        request_id: Some(uuid::Uuid::now_v7().into_bytes()),
+        ..Command::decode(&upsert).unwrap()
+    };
+    let copies = [command.encode().into(), command.encode().into()];
+    assert_eq!(
+        commit_batch(&cluster.nodes[0], &copies, arrival).await,
+        [None, None]
+    );
+}
+
+#[tokio::test]
+async fn a_delayed_write_conflicts_with_an_uncommitted_entry() {
+    let (cluster, arrival) = start_with_delayed_arrival().await;
+    let (log, deadline) = (cluster.nodes[0].get_log(), Instant::now() + TIMEOUT);
+    log.set_faults(LogFaults {
+        is_disk_stalled: true,
+        ..LogFaults::default()
+    });
+    let delete = log.submit(encode_delete("row"), deadline);
+    // These pauses only give each command an entry of its own. The result is the same without them.
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let upsert = log.submit_write(encode_upsert("row"), Some(arrival), deadline);
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    log.set_faults(LogFaults::default());
+    delete.await.unwrap();
+    assert!(upsert.await.unwrap_err().is_overtaken_write());
+    assert!(!cluster.nodes[0].has_row("row"));
+}
