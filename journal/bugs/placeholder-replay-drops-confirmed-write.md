@@ -17,7 +17,7 @@ In the replay, a row with a placeholder matches only if that file lists it. Most
 | The matching ids in the command | Other writes can change the rows between the evaluation and the commit. |
 | A file for each such write | Chosen. It changes no command, and other releases ignore it. |
 
-**Limit.** The first result is unknown if its file could not be written or read, if an earlier build applied the write, or if the node had a peer at that time. The node then logs each write that tests a lost string
+**Limit.** The first result is unknown if its file could not be written or read, if an earlier build applied the write, or if the cluster had another voter at that time. The node then logs each write that tests a lost string
 or updates its row, and after it every write with a condition, an update, a filter or a scope. A restart during the replay forgets the reports of the writes that only follow.
 
 **Cost.** Such a write takes two more flushes on the apply thread, and 64 KiB of the checkpoint interval. Neither was measured.

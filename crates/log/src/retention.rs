@@ -74,8 +74,11 @@ async fn truncate_log(context: &Context, consensus: &Consensus) -> io::Result<()
     let checkpoint = get_checkpoint_state(&context.store)?.last_applied;
     let is_log_long =
         wal.count_bytes_after(checkpoint) > retention_bytes.min(MAX_BYTES_AFTER_CHECKPOINT);
+    // Placeholders change the rows without an entry, and the node may have no quorum for one.
+    let has_load_mismatch = context.checksums.has_load_mismatch();
     let write_if_due = move |applier: &Applier| {
-        if applier.get_last_applied() > checkpoint && (is_log_long || applier.is_checkpoint_due()) {
+        let has_changed = applier.get_last_applied() > checkpoint || has_load_mismatch;
+        if has_changed && (is_log_long || applier.is_checkpoint_due()) {
             applier.write_checkpoint()?;
         }
         Ok(())

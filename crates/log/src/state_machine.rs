@@ -29,7 +29,9 @@ use crate::raft_types::{
 };
 use crate::rejoin::split_term;
 use crate::repeats::Repeats;
-use crate::transfer::{check_rows_complete, encode_incomplete_state, strip_incomplete_tag};
+use crate::transfer::{
+    check_rows_complete, encode_incomplete_state, is_only_voter, strip_incomplete_tag,
+};
 use crate::{ReplicatedLog, TIMING_TARGET};
 
 const STATE_FORMAT_VERSION: u32 = 1;
@@ -462,7 +464,7 @@ impl Applier {
                 self.context.pacer.record_applied(started_at, &batch);
                 // Stored results outlast a repair of the rows, and no checksum covers them.
                 writer.set_divergent(self.context.checksums.is_divergent());
-                writer.set_sole_member(state.membership.nodes().count() == 1);
+                writer.set_sole_member(is_only_voter(&self.context, &state.membership));
                 if is_own_entry {
                     writer.start_result_recording();
                 }

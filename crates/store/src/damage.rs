@@ -95,6 +95,37 @@ pub(crate) fn report_damage(address: usize) {
     }
 }
 
+fn record_repaired_field(address: Option<usize>, bytes: &[u8]) {
+    let mut repaired_fields = REPAIRED_FIELDS.lock();
+    repaired_fields.extend(address.map(|address| (address, bytes.to_vec())));
+    if repaired_fields.len() > MAX_REPAIRED_FIELD_COUNT {
+        repaired_fields.pop_front();
+    }
+}
+
+fn find_repaired_field(address: usize, checksum: u32) -> Option<Vec<u8>> {
+    let is_field =
+        |field: &&(usize, Vec<u8>)| field.0 == address && compute_checksum(&field.1) == checksum;
+    Some(REPAIRED_FIELDS.lock().iter().find(is_field)?.1.clone())
+}
+
+/// Returns `elided` with the long strings that it shares with a peer's version of the damaged `row`,
+/// or `None` if it needs another one.
+#[cold]
+pub(crate) fn restore_from_peers(
+    collection: CollectionId,
+    row: &Row<'_>,
+    elided: &str,
+) -> Option<String> {
+    let address = row.attributes.get_long_bytes()?.get_address();
+    let fetch_attributes = |store: &Arc<Store>| {
+        let (source, _) = store.repair.get().filter(|_| store.has_file_at(address))?;
+        Some(source(collection, row).ok()?.1)
+    };
+    let attributes = list_stores().iter().find_map(fetch_attributes);
+    restore_long_strings(elided, &attributes.unwrap_or_default())
+}
+
 /// Returns what the damaged `mapped_bytes` held when they had `checksum`. If they exist nowhere, it
 /// follows the thread's [`DamageHandling`]. Calls [`request_restart`] if the node stops first.
 #[cold]
@@ -103,11 +134,9 @@ pub(crate) fn recover_bytes(mapped_bytes: &[u8], checksum: u32) -> Vec<u8> {
     let may_substitute = get_damage_handling() != DamageHandling::Wait;
     list_stores()
         .iter()
-        .for_each(|store| store.wait_for_repair(address, may_substitute));
-    let is_field =
-        |field: &&(usize, Vec<u8>)| field.0 == address && compute_checksum(&field.1) == checksum;
-    if let Some((_, bytes)) = REPAIRED_FIELDS.lock().iter().find(is_field) {
-        return bytes.clone();
+        .for_each(|store| store.wait_for_repair(address, checksum, may_substitute));
+    if let Some(bytes) = find_repaired_field(address, checksum) {
+        return bytes;
     }
     if may_substitute {
         return create_substitute(mapped_bytes.len());
@@ -158,12 +187,14 @@ impl Store {
             .any(|table| table.slots.has_file_at(address))
     }
 
-    /// Returns once no live row has a damaged field at the mapped `address`, or, if the caller
-    /// `may_substitute` it, once no peer turns out to have it.
-    fn wait_for_repair(&self, address: usize, may_substitute: bool) {
+    /// Returns once no live row has a damaged field at the mapped `address`, or its content with
+    /// `checksum` is known. If the caller `may_substitute` it, that no peer has it suffices.
+    fn wait_for_repair(&self, address: usize, checksum: u32, may_substitute: bool) {
         let mut waiter = None;
         let (mut stalled_timestamp, mut stalled_attempt_count) = (self.get_applied_timestamp(), 0);
-        while let Err(error) = self.repair_address(address) {
+        while let Err(error) = self.repair_address(address)
+            && find_repaired_field(address, checksum).is_none()
+        {
             let applied = self.get_applied_timestamp();
             let is_writing =
                 self.running_batches.is_active() || self.storage.is_checkpoint_thread();
@@ -254,11 +285,7 @@ impl Store {
             .into_iter()
             .zip(fields)
         {
-            let mut repaired_fields = REPAIRED_FIELDS.lock();
-            repaired_fields.extend(address.map(|address| (address, bytes.to_vec())));
-            if repaired_fields.len() > MAX_REPAIRED_FIELD_COUNT {
-                repaired_fields.pop_front();
-            }
+            record_repaired_field(address, bytes);
         }
         self.storage.record_repair(collection.id, slot);
         Redirection::new(table.slots, table.pin).redirect_to_heap(slot, fields);
@@ -298,11 +325,14 @@ impl Store {
             .chain([peer_attributes])
             .find(is_same_content);
         let create_error = || {
+            // An update that replaces the lost strings needs only the vector, which its CRC-32 proves.
+            record_repaired_field(table.slots.list_mapped_addresses(slot, row)[0], &vector);
             io::Error::new(
                 io::ErrorKind::NotFound,
                 "the peers have overwritten its content",
             )
         };
-        Ok((vector, attributes.ok_or_else(create_error)?))
+        let attributes = attributes.ok_or_else(create_error)?;
+        Ok((vector, attributes))
     }
 }

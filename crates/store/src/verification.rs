@@ -30,6 +30,9 @@ use crate::{Row, Slot, Snapshot, Store, TableView, VersionContent};
 /// Exists from the discovery of a wrong or damaged record until no checkpoint refers to it.
 const MARKER_FILE_NAME: &str = "damaged";
 
+/// An operator creates it. It acts like the marker, and makes even a replica load placeholders.
+const ACCEPTANCE_FILE_NAME: &str = "accept-damaged-records";
+
 /// The content with which a start loads the rows that failed their verification.
 pub(crate) type RowReplacements = BTreeMap<(CollectionId, Slot), VersionContent>;
 
@@ -46,11 +49,20 @@ pub(crate) fn write_marker(directory: &Path) -> io::Result<()> {
 }
 
 pub(crate) fn has_marker(directory: &Path) -> io::Result<bool> {
-    directory.join(MARKER_FILE_NAME).try_exists()
+    Ok(directory.join(MARKER_FILE_NAME).try_exists()? || is_damage_accepted(directory)?)
+}
+
+pub(crate) fn is_damage_accepted(directory: &Path) -> io::Result<bool> {
+    directory.join(ACCEPTANCE_FILE_NAME).try_exists()
 }
 
 pub(crate) fn remove_marker(directory: &Path) -> io::Result<()> {
-    fs::remove_file(directory.join(MARKER_FILE_NAME))
+    for path in [MARKER_FILE_NAME, ACCEPTANCE_FILE_NAME].map(|name| directory.join(name)) {
+        if path.try_exists()? {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the JSON text that replaces a lost string. It is long, so that the elided attributes show

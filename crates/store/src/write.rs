@@ -224,7 +224,13 @@ impl<'a> WritePlan<'a> {
             let row = table.find_live_row(update.id);
             let attributes = match find_current(&preparation.updates, index, row) {
                 Some(_) => None,
-                None => Some(compute_attributes(index, update, row, &filters)?),
+                None => Some(compute_attributes(
+                    table.collection.id,
+                    index,
+                    update,
+                    row,
+                    &filters,
+                )?),
             };
             plan.updated_rows.push(UpdatedRow {
                 id: update.id,

@@ -60,7 +60,7 @@ impl StoreWriter {
         self.state.is_divergent = is_divergent;
     }
 
-    /// Sets whether no peer can repair a damaged row. While `is_sole_member`, a step of a staged write
+    /// Sets whether the node is the only voter, so that no peer may have a damaged row. While `is_sole_member`, a step of a staged write
     /// that reads one fails, instead of waiting for it.
     pub fn set_sole_member(&mut self, is_sole_member: bool) {
         self.state.is_sole_member = is_sole_member;

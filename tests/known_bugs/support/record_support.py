@@ -48,3 +48,18 @@ def damage_records(node: Node, contents: list[bytes]) -> None:
 
 def has_restarted(node: Node) -> bool:
     return "restarting the process" in pathlib.Path(node.log_path).read_text()
+
+
+def save_notes(node: Node) -> None:
+    """Writes 1,000 rows with long strings to record files, and truncates the log."""
+    node.create_collection("notes", 2)
+    rows = [
+        {"id": str(index), "vector": [index, 1], "attributes": {"text": f"note {index}." * 60}}
+        for index in range(1000)
+    ]
+    node.write_rows("notes", {"upserts": rows})
+    save_records(node)
+
+
+def delete_note(node: Node, row_id: str) -> bool:
+    return bool(node.call("notes", "write", {"deletes": [row_id], "timeout_ms": 2000})[0] == 200)

@@ -14,7 +14,7 @@ use tidegate_store::difference::{Spool, VersionBatch, read_versions};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::receiver::{create_response_error, fetch_bytes, publish_progress};
+use super::receiver::{fetch_bytes, publish_progress};
 use super::source::LeaseId;
 use super::{DifferenceRequest, run_ingest};
 use crate::config::Member;
@@ -168,7 +168,10 @@ impl Fetcher<'_> {
         let source = Peer::from_member(self.context, self.source);
         fetch_versions(&source, Some(self.lease), batch).await?;
         if !batch.list_missing_versions().is_empty() {
-            return Err(create_response_error());
+            return Err(io::Error::other(
+                "the source cannot read a row, which its log names; delete that row, or without a \
+                 quorum accept the damage as docs/internals/storage.md describes",
+            ));
         }
         Ok(is_follower_available)
     }

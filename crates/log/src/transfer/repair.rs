@@ -11,11 +11,23 @@ use tidegate_store::{VersionContent, VersionSource};
 use super::DifferenceRequest;
 use super::receiver::fetch_bytes;
 use crate::ReplicatedLog;
+use crate::config::Member;
 use crate::context::Context;
+use crate::raft_types::StoredMembership;
 use crate::state_machine::get_checkpoint_state;
 use crate::transport::Peer;
 
+pub(crate) fn is_only_voter(context: &Context, membership: &StoredMembership) -> bool {
+    membership.voter_ids().eq([context.get_replica()])
+}
+
 impl ReplicatedLog {
+    /// Returns whether another voter exists, from which a damaged row can be expected.
+    pub fn has_other_voter(&self) -> bool {
+        let view = self.context.view.borrow();
+        (view.membership.voter_ids()).any(|voter| voter != self.context.get_replica())
+    }
+
     /// Returns a function that fetches a version from the peers. It blocks, so no network thread of
     /// the log may call it. It fails below cluster version 4, and once the log has stopped.
     pub fn create_version_source(&self) -> VersionSource {
@@ -42,24 +54,36 @@ async fn fetch_version(
     id: &str,
     timestamp: Timestamp,
 ) -> io::Result<VersionContent> {
-    let mut members = context.view.borrow().list_members();
-    if members.is_empty() {
+    let mut membership = Arc::clone(&context.view.borrow().membership);
+    if membership.nodes().next().is_none() {
         // The view is set only after the replay of a start, which can need the row.
-        let membership = get_checkpoint_state(&context.store)?.membership;
-        members.extend(membership.nodes().map(|(_, member)| member.clone()));
+        membership = Arc::new(get_checkpoint_state(&context.store)?.membership);
     }
-    let is_sole_member =
-        matches!(&members[..], [member] if member.replica == context.get_replica());
-    if is_sole_member {
-        let message = "the node has no peer; delete or overwrite the row";
-        return Err(io::Error::new(io::ErrorKind::NotFound, message));
-    }
+    let peers = membership.nodes().map(|(_, member)| member.clone());
+    let peers = Vec::from_iter(peers.filter(|member| member.replica != context.get_replica()));
+    let result = fetch_from_peers(context, &peers, version, id, timestamp).await;
+    // A learner may need this very row before it can answer, so nothing waits for one.
+    result.map_err(|error| match is_only_voter(context, &membership) {
+        true => {
+            let message = "the node has no peer with the row; delete or overwrite the row";
+            io::Error::new(io::ErrorKind::NotFound, message)
+        }
+        false => error,
+    })
+}
+
+async fn fetch_from_peers(
+    context: &Arc<Context>,
+    members: &[Member],
+    version: VersionId,
+    id: &str,
+    timestamp: Timestamp,
+) -> io::Result<VersionContent> {
     if context.required_version.get() < ClusterVersion::V4 {
         return Err(io::Error::other(
             "the node has no peer at cluster version 4",
         ));
     }
-    members.retain(|member| member.replica != context.get_replica());
     let mut responses = FuturesUnordered::from_iter(members.iter().map(|member| async move {
         let request = DifferenceRequest::FetchLiveVersion(version);
         let rows = fetch_bytes(&Peer::from_member(context, member), request).await?;

@@ -113,10 +113,7 @@ impl LogNode {
     /// Refuses `write` if it needs a damaged row that no peer can repair. In the log, it would block
     /// every later write.
     async fn verify_changed_rows(&self, snapshot: Snapshot, write: &PreparedWrite) -> Result<()> {
-        if get_mapped_bytes() == 0
-            || self.replica.log.list_members().len() > 1
-            || self.is_repeat(write)
-        {
+        if get_mapped_bytes() == 0 || self.replica.log.has_other_voter() || self.is_repeat(write) {
             return Ok(());
         }
         let encoded = write.command.clone();

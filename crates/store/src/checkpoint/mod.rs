@@ -59,7 +59,7 @@ use crate::file::FileReader;
 use crate::pins::PinRegistry;
 use crate::state::State;
 use crate::table::SlotWords;
-use crate::verification::{DamagePolicy, has_marker, remove_marker};
+use crate::verification::{DamagePolicy, has_marker, is_damage_accepted, remove_marker};
 use crate::{ChangeBatch, Checksum, Slot, Snapshot, Store, StoreError, StoreOptions};
 
 /// A larger store writes at least this many bytes a slot between two checkpoints, up to the maximum.
@@ -336,6 +336,10 @@ impl Checkpointer {
         let (mut state, mut saved_state) = (State::default(), SavedState::default());
         finish_erasure(path)?;
         let is_marked = has_marker(path)?;
+        let policy = match is_damage_accepted(path)? {
+            true => DamagePolicy::LoadPlaceholder,
+            false => policy,
+        };
         if let Some(staged) = StagedCheckpoint::resume(path, progress, verify_rows) {
             directory.commit_from(&staged.source, staged.id, staged.manifest)?;
             (state, saved_state) = (staged.state, staged.saved_state);

@@ -27,6 +27,10 @@ impl<'a> StoredBytes<'a> {
         self.bytes.len()
     }
 
+    pub fn get_address(self) -> usize {
+        self.bytes.as_ptr().addr()
+    }
+
     /// Starts reading uncached bytes into the page cache, for a later access on another thread.
     pub fn start_caching(self) {
         if let Some(pages) = self.get_mapped_pages().filter(|pages| !pages.are_cached()) {

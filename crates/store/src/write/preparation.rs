@@ -238,7 +238,14 @@ impl Preparation {
                 estimate_match_cost(matcher.get_filter(), row_bytes)
             });
         *budget = budget.saturating_sub(cost);
-        let attributes = compute_attributes(self.updates.len(), update, row, filters).ok();
+        let attributes = compute_attributes(
+            table.collection.id,
+            self.updates.len(),
+            update,
+            row,
+            filters,
+        )
+        .ok();
         let version = row.map(|row| row.commit_timestamp).zip(attributes);
         self.updates
             .push(version.map(|(commit_timestamp, attributes)| Derived {

@@ -7,15 +7,18 @@ use serde_json::value::RawValue;
 use tidegate_core::command::{AttributeUpdate, Upsert};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::validation::{quote, validate_range};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
+use tidegate_core::{ClusterVersion, CollectionId, Error, ErrorCode, Result};
 use tidegate_filter::json::JsonText;
 
 use super::WriteFilters;
 use crate::Row;
+use crate::damage::restore_from_peers;
+use crate::disk::{DamagedRow, try_background_read};
 use crate::table::{StagedSlot, TableWriter};
 
 /// Returns the attributes of `row` after `update`, which is refused if the write deletes the row.
 pub(super) fn compute_attributes(
+    collection: CollectionId,
     index: usize,
     update: &AttributeUpdate<'_>,
     row: Option<Row<'_>>,
@@ -35,8 +38,15 @@ pub(super) fn compute_attributes(
     {
         return Err(create_error("delete_filter deletes"));
     }
-    let attributes = merge_attributes(&row.attributes.read(), update.attributes, filters.version)
-        .ok_or_else(|| {
+    let merge = |stored: &str| merge_attributes(stored, update.attributes, filters.version);
+    let attributes = match try_background_read(|| row.attributes.read()) {
+        Ok(stored) => merge(&stored),
+        // The peers have applied the update, and kept only the long strings that it does not replace.
+        Err(DamagedRow) => merge(row.attributes.get_elided())
+            .and_then(|elided| restore_from_peers(collection, &row, &elided))
+            .or_else(|| merge(&row.attributes.read())),
+    };
+    let attributes = attributes.ok_or_else(|| {
         let text = quote(update.attributes);
         Error::invalid_argument(format!(
             "updates[{index}].attributes must be a JSON object, got {text}"

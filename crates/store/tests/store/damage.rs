@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidegate_core::ClusterVersion;
-use tidegate_core::command::{AttributeUpdate, ConditionalWrite, Operation};
+use tidegate_core::command::{AttributeUpdate, ConditionalWrite, Operation, RowChanges};
 use tidegate_store::{Row, Store, StoreOptions, VersionSource};
 
 use crate::records::{LAYOUTS, check_restart, create_notes, list_paths, upsert_notes};
@@ -289,4 +289,58 @@ fn a_misdirected_or_stale_block_fails_its_first_read() {
         let result = tidegate_store::disk::run_disk_read(|| snapshot.compute_digest());
         assert!(result.is_err(), "{layout:?}, {is_stale}");
     }
+}
+
+#[test]
+fn an_update_does_not_need_the_damaged_string_that_it_replaces() {
+    let add_title = format!(r#"{{"title":"{}"}}"#, "title ".repeat(50));
+    let encode_update = |attributes| {
+        let mut changes = RowChanges::default();
+        (changes.base.updates).push(AttributeUpdate {
+            id: "0",
+            attributes,
+        });
+        encode(Operation::from_changes(changes, Duration::ZERO, None))
+    };
+    for layout in LAYOUTS {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [(store, mut writer), (peer, mut peer_writer)] =
+            directories.each_ref().map(|directory| {
+                let (store, mut writer) =
+                    create_notes(directory.path(), ClusterVersion::V4, 1, layout);
+                apply(&mut writer, &encode_update(&add_title)).unwrap();
+                writer.write_checkpoint(Vec::new()).unwrap();
+                (store, writer)
+            });
+        let update = encode_update(r#"{"text":"edited"}"#);
+        apply(&mut peer_writer, &update).unwrap();
+        let expected = peer.pin_latest().compute_digest();
+        store.start_scrubbing(create_source(peer)).unwrap();
+        // The vector and the title are damaged too.
+        for path in list_paths(directories[0].path(), "records") {
+            let file = File::options().write(true).open(path).unwrap();
+            let content = vec![0x55; file.metadata().unwrap().len() as usize];
+            file.write_all_at(&content, 0).unwrap();
+        }
+        apply(&mut writer, &update).unwrap();
+        assert_eq!(store.pin_latest().compute_digest(), expected);
+    }
+}
+
+#[test]
+fn an_operator_can_make_a_replica_load_placeholders_until_they_are_saved() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let (_, writer) = create_notes(directory, ClusterVersion::V4, 20, LAYOUTS[1]);
+    let saved_checksum = writer.compute_checksum();
+    drop(writer);
+    damage_first_row(directory);
+    let marker = directory.join("accept-damaged-records");
+    fs::write(&marker, []).unwrap();
+    drop(open_store(directory));
+    let (store, mut writer) = open_store(directory);
+    assert_ne!(writer.compute_checksum(), saved_checksum);
+    write_due_checkpoints(&mut writer);
+    assert!(!marker.exists());
+    store.verify_records().unwrap();
 }
