@@ -89,6 +89,28 @@ impl Scope {
         })
     }
 
+    /// Returns `PERMISSION_DENIED` if a name of the scope has a float beyond 64 bits in `attributes`.
+    /// That equals every integer that rounds to it, so the row would be in other scopes too.
+    pub fn check_large_floats(&self, field: impl Display, attributes: &str) -> Result<()> {
+        let is_large_float = |value: &JsonText<'_>| {
+            matches!(value.to_scalar(), Some(Scalar::Number(number)) if number.is_large())
+                && value.as_str().contains(['.', 'e', 'E'])
+        };
+        let found = iter_members(&self.text).find(|(name, expected)| {
+            matches!(expected.to_scalar(), Some(Scalar::Number(_)))
+                && find_values(JsonText::new(attributes), name)
+                    .iter()
+                    .any(is_large_float)
+        });
+        found.map_or(Ok(()), |(name, _)| {
+            let message = format!(
+                "{field} must have an integer without a fraction or exponent as {}, which is the scope of the API key",
+                quote(&name)
+            );
+            Err(Error::new(ErrorCode::PermissionDenied, message))
+        })
+    }
+
     fn check_attributes(
         &self,
         field: impl Display,
@@ -159,6 +181,23 @@ mod tests {
             let results = filter
                 .map(|filter| [r#"{"t":"a"}"#, r#"{"t":"b"}"#].map(|row| filter.matches(row)));
             assert_eq!(results.ok(), expected.map(|own| [own, false]), "{json}");
+        }
+    }
+
+    #[test]
+    fn a_float_that_equals_several_integers_is_refused() {
+        for (scope, value, is_allowed) in [
+            ("89000000000000000001", "89000000000000000001", true),
+            ("89000000000000000001", "8.9e19", false),
+            ("-89000000000000000001", "-89000000000000000000.0", false),
+            ("18446744073709551617", "18446744073709551616.0", false),
+            ("7", "7.0", true),
+        ] {
+            let scope = Scope::parse(&format!(r#"{{"t":{scope}}}"#)).unwrap();
+            let attributes = format!(r#"{{"t":{value},"other":8.9e19}}"#);
+            scope.check_upsert("row", &attributes).unwrap();
+            let result = scope.check_large_floats("row", &attributes);
+            assert_eq!(result.is_ok(), is_allowed, "{value}");
         }
     }
 

@@ -151,10 +151,14 @@ impl LogWrite for WriteRequest {
         }
         if let Some(scope) = &scope {
             for (index, attributes) in upsert_attributes.iter().enumerate() {
-                scope.check_upsert(format_args!("upserts[{index}].attributes"), attributes)?;
+                let field = format_args!("upserts[{index}].attributes");
+                scope.check_upsert(field, attributes)?;
+                scope.check_large_floats(field, attributes)?;
             }
             for (index, attributes) in update_attributes.iter().enumerate() {
-                scope.check_update(format_args!("updates[{index}].attributes"), attributes)?;
+                let field = format_args!("updates[{index}].attributes");
+                scope.check_update(field, attributes)?;
+                scope.check_large_floats(field, attributes)?;
             }
         }
         let updates = self.updates.iter().zip(update_attributes);
