@@ -1,16 +1,19 @@
 //! Settings of a node.
 
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use tidegate_client::ConnectionOptions;
 use tidegate_log::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id};
 
+use crate::index_node::hosting::parse_directory_name;
 use crate::quarantine::list_data_entries;
 use crate::space::Volumes;
 
 pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
 pub(crate) const ROWS_DIRECTORY_NAME: &str = "rows";
+pub(crate) const SHARDS_DIRECTORY_NAME: &str = "shards";
 
 /// What a node holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -69,6 +72,28 @@ impl NodeConfig {
     /// Returns the node's id.
     pub fn format_node_id(&self) -> String {
         self.role.format_node_id(self.member.replica)
+    }
+
+    /// Returns a path in the data directory that has rows of the other role, which no purge of this
+    /// node would reach.
+    pub fn find_other_role_path(&self) -> io::Result<Option<PathBuf>> {
+        let list_subdirectory = |name| list_data_entries(&self.data_directory.join(name));
+        let mut entries = Vec::new();
+        if self.role == NodeRole::Log {
+            entries = list_subdirectory(SHARDS_DIRECTORY_NAME)?;
+            entries.retain(|entry| {
+                entry
+                    .file_name()
+                    .to_str()
+                    .and_then(parse_directory_name)
+                    .is_some()
+            });
+        } else {
+            for name in [LOG_DIRECTORY_NAME, ROWS_DIRECTORY_NAME, "indexes"] {
+                entries.extend(list_subdirectory(name)?);
+            }
+        }
+        Ok(entries.first().map(|entry| entry.path()))
     }
 
     /// Returns whether the node has neither seeds nor a log, and so starts a cluster of its own.

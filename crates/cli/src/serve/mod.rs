@@ -118,6 +118,12 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
          start a separate database",
         member.replica
     );
+    if let Some(path) = config.node.find_other_role_path()? {
+        anyhow::bail!(
+            "{path:?} belongs to a node of the other role, and no purge would remove its rows; \
+             correct --index-node, use another --data-dir, or remove that node's files"
+        );
+    }
     let mut signals = StopSignals::install()?;
     loop {
         let server = tokio::select! {

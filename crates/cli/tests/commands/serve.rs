@@ -63,7 +63,13 @@ fn listening_beyond_loopback_needs_tls() {
 #[test]
 fn bad_settings_are_named() {
     let directory = tempfile::tempdir().unwrap();
-    std::fs::create_dir_all(directory.path().join("mounted/log/lost+found")).unwrap();
+    for path in [
+        "mounted/log/lost+found",
+        "replica/rows/current",
+        "index/shards/1-0",
+    ] {
+        std::fs::create_dir_all(directory.path().join(path)).unwrap();
+    }
     for (arguments, expected) in [
         ("serve", "--data-dir"),
         (
@@ -91,6 +97,11 @@ fn bad_settings_are_named() {
             "serve --data-dir mounted --listen 127.0.0.1:0 --replica 2",
             "--replica 2 needs --seeds",
         ),
+        (
+            "serve --data-dir replica --listen 127.0.0.1:0 --index-node 0 --seeds http://127.0.0.1:0",
+            "other role",
+        ),
+        ("serve --data-dir index --listen 127.0.0.1:0", "other role"),
         (
             "shards remove-node ../members/r1 --url http://127.0.0.1:0",
             "node id",

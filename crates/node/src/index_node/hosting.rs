@@ -118,7 +118,7 @@ fn format_directory_name(key: ShardKey) -> String {
     format!("{}-{}", key.layout, key.shard)
 }
 
-fn parse_directory_name(name: &str) -> Option<ShardKey> {
+pub(crate) fn parse_directory_name(name: &str) -> Option<ShardKey> {
     let (layout, shard) = name.split_once('-')?;
     let key = ShardKey {
         layout: layout.parse().ok()?,
@@ -139,7 +139,9 @@ fn is_last_copy(map: &ShardMap, node_id: &str, key: ShardKey) -> bool {
 
 impl Hosting {
     pub fn new(config: &NodeConfig, cluster: Arc<ClusterView>) -> io::Result<Self> {
-        let directory = config.data_directory.join("shards");
+        let directory = config
+            .data_directory
+            .join(crate::config::SHARDS_DIRECTORY_NAME);
         fs::create_dir_all(&directory)?;
         Ok(Self {
             assignments: ArcSwap::default(),

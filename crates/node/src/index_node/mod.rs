@@ -6,7 +6,7 @@
 mod cluster;
 mod cutoff;
 mod heartbeat;
-mod hosting;
+pub(crate) mod hosting;
 mod load;
 mod memory;
 mod status;
