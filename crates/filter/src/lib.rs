@@ -19,6 +19,7 @@
 //! Evaluation reads the attribute text in place and is deterministic, so a filter can be part of a
 //! log entry.
 
+mod candidates;
 mod compiled;
 pub mod elision;
 mod expression;
@@ -179,7 +180,9 @@ impl Filter {
     }
 
     /// Like [`is_empty`](Self::is_empty), but also recognizes conditions that complement each other,
-    /// which can take tens of milliseconds. It never returns true if some row could fail the filter.
+    /// which can take tens of milliseconds. It returns false only if it has found a row that fails the
+    /// filter. It can miss one that needs a special spelling of a date-time, a string in a narrow
+    /// range without certain terms, or several arrays at one nested path.
     ///
     /// # Errors
     ///

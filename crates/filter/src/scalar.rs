@@ -20,6 +20,11 @@ pub struct Number {
 }
 
 impl Number {
+    pub(crate) const MIN: Self = Self {
+        nearest: f64::MIN,
+        remainder: 0,
+    };
+
     /// Parses a JSON number, or returns `None` if it is malformed or overflows float64.
     ///
     /// Integers within the range of `i64` or `u64` are kept exactly. Others round to float64.
@@ -46,6 +51,21 @@ impl Number {
     /// Returns the exact value of a [large](Self::is_large) number.
     pub(crate) fn to_integer(self) -> BigInt {
         BigInt::from_f64(self.nearest).expect("the number is finite")
+    }
+
+    /// Returns the least number above this one.
+    pub(crate) fn get_successor(self) -> Option<Self> {
+        let integer = (self.nearest as i128).saturating_add(self.remainder.into());
+        if integer.unsigned_abs() >= 1 << 53
+            && (i64::MIN.into()..=u64::MAX.into()).contains(&integer)
+        {
+            return Self::parse(&(integer + 1).to_string());
+        }
+        let nearest = self.nearest.next_up() + 0.0;
+        nearest.is_finite().then_some(Self {
+            nearest,
+            remainder: 0,
+        })
     }
 
     /// Returns bytes whose lexicographic order is the numeric order.

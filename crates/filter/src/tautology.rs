@@ -1,7 +1,8 @@
 //! Recognizes filters that every possible row passes, such as `a = 1 or a != 1`.
 //!
-//! The search looks for a *counterexample*: results of the conditions that fail the filter and do not
-//! contradict each other. It errs only toward finding one.
+//! The search looks for a *counterexample*: results of the conditions that fail the filter, and for
+//! each attribute a *witness*, a value that has those results. Witnesses are tested by the code that
+//! tests rows, so the search errs only toward finding no counterexample.
 //!
 //! It first assumes the results that need no choice. An attribute stays missing unless one of them
 //! requires a value, and the search branches only on the choices that missing attributes do not
@@ -12,8 +13,10 @@ use std::collections::HashMap;
 
 use tidegate_core::{Error, Result};
 
-use crate::expression::{Comparison, Condition, Expression};
+use crate::candidates::{has_candidate, list_values_with_key};
+use crate::expression::{Comparison, Condition, Expression, are_arrays_equal};
 use crate::scalar::Scalar;
+use crate::value::{Operand, RowValue};
 
 /// The steps after which the search fails, since the problem is coNP-complete. A step costs about as
 /// much as comparing two conditions.
@@ -22,6 +25,10 @@ const MAX_STEPS: usize = 1 << 22;
 const LOOKUP_STEPS: usize = 4;
 /// The steps of a consistency check, apart from its comparisons.
 const CHECK_STEPS: usize = 32;
+/// The steps of creating a candidate, apart from copying its text.
+const CANDIDATE_STEPS: usize = 4;
+/// The bytes of a string that are copied or compared in one step.
+const BYTES_PER_STEP: usize = 64;
 
 /// A condition, and the result that it must have.
 struct Literal<'a> {
@@ -165,12 +172,31 @@ fn is_value_required(literals: &[Literal<'_>]) -> bool {
     literals.last().is_some_and(|last| last.is_value_required)
 }
 
-/// Returns false only if no attribute gives all `literals` their results, or `steps` is exhausted.
+/// Returns whether it finds an attribute that gives all `literals` their results before `steps` is exhausted.
 fn is_consistent(literals: &[Literal<'_>], steps: &StepCounter) -> bool {
     if !is_value_required(literals) {
         return true;
     }
     steps.add_steps(CHECK_STEPS + literals.len());
+    let mut passed_literals = literals.iter().filter(|literal| literal.result);
+    let required_array = (passed_literals.clone()).find_map(|literal| match literal.condition {
+        Condition::EqualsArray(elements) => Some(elements),
+        _ => None,
+    });
+    if let Some(elements) = required_array {
+        return (literals.iter())
+            .all(|literal| test_array(literal.condition, elements, steps) == literal.result)
+            && !steps.is_exhausted();
+    }
+    // The attribute is an array with a witness for each condition that must hold, and with an empty
+    // object, so that it equals no array.
+    let failures = list_failures(literals, steps);
+    !failures.contains(&&Condition::Exists)
+        && passed_literals.all(|literal| has_witness(literal, &failures, steps))
+}
+
+/// Returns the conditions that must fail, without the ranges that lie within others.
+fn list_failures<'a>(literals: &[Literal<'a>], steps: &StepCounter) -> Vec<&'a Condition> {
     let (mut failures, mut ranges) = (Vec::new(), Vec::new());
     for literal in literals.iter().filter(|literal| !literal.result) {
         let failed = literal.condition;
@@ -185,96 +211,73 @@ fn is_consistent(literals: &[Literal<'_>], steps: &StepCounter) -> bool {
             ranges.push(failed);
         }
     }
-    let ranges = Vec::from_iter(ranges.iter().map(|range| {
-        close_range(range, |key| {
-            steps.add_steps(failures.len() + ranges.len());
-            let mut others = failures.iter().chain(&ranges);
-            others.any(|other| matches_key(other, key))
-        })
-    }));
-    failures.extend(&ranges);
-    let is_excluded = |implies: &dyn Fn(&Condition) -> bool| {
-        steps.add_steps(1 + failures.len());
-        steps.is_exhausted() || failures.iter().any(|failed| implies(failed))
+    ranges.extend(failures);
+    ranges
+}
+
+/// Returns whether it finds a value that satisfies the condition of `literal` and none of `failures`.
+fn has_witness(literal: &Literal<'_>, failures: &[&Condition], steps: &StepCounter) -> bool {
+    // Accepting a candidate ends the search, as the exhaustion of `steps` must.
+    let is_witness = |value: &Operand| {
+        steps.add_steps(CANDIDATE_STEPS);
+        steps.is_exhausted()
+            || test_value(literal.condition, value, steps)
+                && !(failures.iter()).any(|failed| test_value(failed, value, steps))
     };
-    let is_impossible = |literal: &Literal<'_>| match literal.condition {
-        passed if is_empty_range(passed) => true,
-        passed if is_excluded(&|failed| is_implied(passed, failed)) => true,
+    let is_excluded_key = |key: &Scalar<'static>| {
+        steps.add_steps(failures.len());
+        let has_key = |failed: &&Condition| matches!(failed, Condition::In(keys) if keys.binary_search(key).is_ok());
+        failures.iter().any(has_key)
+    };
+    let is_found = match literal.condition {
+        Condition::Compare(..) | Condition::Match(_) => {
+            has_candidate(literal.condition, failures, is_excluded_key, is_witness)
+        }
         Condition::In(keys) => {
             let start = literal.key_index.get();
-            (start..keys.len()).chain(0..start).all(|index| {
+            (start..keys.len()).chain(0..start).any(|index| {
                 literal.key_index.set(index);
-                is_excluded(&|failed| matches_key(failed, &keys[index]))
+                list_values_with_key(&keys[index]).iter().any(is_witness)
             })
         }
-        // Two failed ranges can together cover the type of `bound`.
-        Condition::Compare(_, bound) => ranges
-            .iter()
-            .filter_map(|failed| invert_range(failed, &bound.scalar))
-            .any(|range| is_excluded(&|failed| is_implied(&range, failed))),
-        _ => false,
+        Condition::Exists => true,
+        Condition::EqualsArray(_) | Condition::InDigests(_) => false,
     };
-    // An array can have a separate element for each condition that must hold.
-    !is_excluded(&|failed| *failed == Condition::Exists)
-        && !(literals.iter()).any(|literal| literal.result && is_impossible(literal))
+    is_found && !steps.is_exhausted()
 }
 
-/// Returns whether `condition` is a range beyond the least or the greatest value of a type.
-fn is_empty_range(condition: &Condition) -> bool {
-    let Condition::Compare(comparison, bound) = condition else {
-        return false;
-    };
-    match (comparison, &bound.scalar) {
-        (Comparison::Less, Scalar::String(text)) => text.is_empty(),
-        (Comparison::Less, Scalar::Boolean(value)) => !value,
-        (Comparison::Greater, Scalar::Boolean(value)) => *value,
-        _ => false,
+/// Returns whether an array of exactly `elements` satisfies `condition`, or any result once `steps`
+/// is exhausted.
+fn test_array(condition: &Condition, elements: &[Operand], steps: &StepCounter) -> bool {
+    let mut elements = elements.iter().take_while(|_| !steps.is_exhausted());
+    match condition {
+        Condition::Exists => true,
+        Condition::EqualsArray(operands) => {
+            let elements = elements.inspect(|_| steps.add_steps(1));
+            are_arrays_equal(elements.map(RowValue::from_operand).map(Some), operands)
+        }
+        _ => elements.any(|element| test_value(condition, element, steps)),
     }
 }
 
-/// Returns `condition`, with its bound included if it is a range and `is_included` accepts that bound.
-fn close_range(condition: &Condition, is_included: impl Fn(&Scalar<'static>) -> bool) -> Condition {
-    let mut condition = condition.clone();
-    if let Condition::Compare(comparison, bound) = &mut condition
-        && bound.typed.is_none()
-        && is_included(&bound.scalar)
-    {
-        *comparison = match comparison {
-            Comparison::Greater | Comparison::GreaterOrEqual => Comparison::GreaterOrEqual,
-            Comparison::Less | Comparison::LessOrEqual => Comparison::LessOrEqual,
-        };
-    }
-    condition
+fn test_value(condition: &Condition, value: &Operand, steps: &StepCounter) -> bool {
+    let size_bytes = match &value.scalar {
+        Scalar::String(text) => text.len(),
+        _ => 0,
+    };
+    steps.add_steps(match condition {
+        Condition::Match(_) => CANDIDATE_STEPS + size_bytes,
+        _ => 1 + size_bytes / BYTES_PER_STEP,
+    });
+    condition.matches_value(&RowValue::from_operand(value))
 }
 
-/// Returns the range of the other values, if `condition` is a range of the type of `value`.
-fn invert_range(condition: &Condition, value: &Scalar<'_>) -> Option<Condition> {
-    let Condition::Compare(comparison, bound) = condition else {
-        return None;
-    };
-    let inverse = match comparison {
-        Comparison::Greater => Comparison::LessOrEqual,
-        Comparison::GreaterOrEqual => Comparison::Less,
-        Comparison::Less => Comparison::GreaterOrEqual,
-        Comparison::LessOrEqual => Comparison::Greater,
-    };
-    bound
-        .scalar
-        .has_same_type(value)
-        .then(|| Condition::Compare(inverse, bound.clone()))
-}
-
-/// Returns true only if `conclusion` holds for every value that satisfies `premise`.
+/// Returns true only if the range `conclusion` has every value of the range `premise`.
 fn is_implied(premise: &Condition, conclusion: &Condition) -> bool {
     let is_lower_bound =
         |comparison| matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
     match (premise, conclusion) {
         _ if premise == conclusion => true,
-        (Condition::Match(first), Condition::Match(second)) => {
-            // Both sets have the same order.
-            let mut terms = first.iter();
-            second.iter().all(|term| terms.any(|other| other == term))
-        }
         (Condition::Compare(first, first_bound), Condition::Compare(second, second_bound)) => {
             let is_within = |first_bound: &Scalar, second_bound| {
                 second.accepts_ordering(first_bound.compare_within_type(second_bound))
@@ -287,17 +290,6 @@ fn is_implied(premise: &Condition, conclusion: &Condition) -> bool {
             is_lower_bound(*first) == is_lower_bound(*second)
                 && is_typed_within
                 && is_within(&first_bound.scalar, &second_bound.scalar)
-        }
-        _ => false,
-    }
-}
-
-/// Returns true only if `condition` holds for every value that equals `key`.
-fn matches_key(condition: &Condition, key: &Scalar<'static>) -> bool {
-    match condition {
-        Condition::In(keys) => keys.binary_search(key).is_ok(),
-        Condition::Compare(comparison, bound) if bound.typed.is_none() => {
-            comparison.accepts_ordering(key.compare_within_type(&bound.scalar))
         }
         _ => false,
     }

@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use chrono::NaiveDate;
+use chrono::{Datelike, NaiveDate, Timelike};
 use num_bigint::BigInt;
 
 use crate::scalar::Number;
@@ -32,6 +32,52 @@ impl TypedValue {
             None => parse_uuid(string.as_bytes()).map(Self::Uuid),
         }
     }
+
+    /// Returns some of the strings that denote this value.
+    pub(crate) fn list_spellings(&self) -> Vec<String> {
+        const MAX_OFFSET_SECONDS: i64 = 86_340;
+        match self {
+            Self::Uuid(bytes) => {
+                let text = uuid::Uuid::from_bytes(*bytes).to_string();
+                vec![text.to_ascii_uppercase(), text.replace('-', ""), text]
+            }
+            Self::Instant(time) => [
+                (0, "Z"),
+                (-MAX_OFFSET_SECONDS, "-23:59"),
+                (MAX_OFFSET_SECONDS, "+23:59"),
+            ]
+            .into_iter()
+            .filter_map(|(offset_seconds, suffix)| Some(time.format_at(offset_seconds)? + suffix))
+            .collect(),
+            Self::LocalTime(time) => Vec::from_iter(time.format_at(0)),
+            Self::LargeInteger(_) => Vec::new(),
+        }
+    }
+
+    /// Returns the next value of this variant. It returns `None` at the end of a second.
+    pub(crate) fn get_successor(&self) -> Option<Self> {
+        let get_next_time = |time: &Time| {
+            let attoseconds = time.attoseconds + 1;
+            (!attoseconds.is_multiple_of(ATTOSECONDS_PER_SECOND)).then_some(Time {
+                attoseconds,
+                ..*time
+            })
+        };
+        Some(match self {
+            Self::Uuid(bytes) => {
+                Self::Uuid(u128::from_be_bytes(*bytes).checked_add(1)?.to_be_bytes())
+            }
+            Self::Instant(time) => Self::Instant(get_next_time(time)?),
+            Self::LocalTime(time) => Self::LocalTime(get_next_time(time)?),
+            Self::LargeInteger(integer) => {
+                let exact = integer.exact.as_deref().cloned();
+                let text =
+                    (exact.unwrap_or_else(|| integer.nearest.to_integer()) + 1_u8).to_string();
+                let nearest = Number::parse(&text).filter(|number| number.is_large())?;
+                Self::LargeInteger(LargeInteger::parse(&text, nearest)?)
+            }
+        })
+    }
 }
 
 fn parse_uuid(text: &[u8]) -> Option<[u8; 16]> {
@@ -51,6 +97,23 @@ pub struct Time {
     pub attoseconds: u64,
 }
 
+impl Time {
+    /// Formats the local time at `offset_seconds` from this one, without the offset.
+    fn format_at(self, offset_seconds: i64) -> Option<String> {
+        let time = chrono::DateTime::from_timestamp(self.seconds + offset_seconds, 0)?;
+        Some(format!(
+            "{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:018}",
+            time.year(),
+            time.month(),
+            time.day(),
+            time.hour(),
+            time.minute(),
+            u64::from(time.second()) + self.attoseconds / ATTOSECONDS_PER_SECOND,
+            self.attoseconds % ATTOSECONDS_PER_SECOND,
+        ))
+    }
+}
+
 /// A date-time as it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DateTime {
@@ -61,6 +124,7 @@ pub struct DateTime {
 }
 
 const FRACTION_DIGIT_COUNT: u32 = 18;
+const ATTOSECONDS_PER_SECOND: u64 = 10u64.pow(FRACTION_DIGIT_COUNT);
 
 impl DateTime {
     /// Parses `YYYY-MM-DDThh:mm[:ss[.f…]][Z|±hh[[:]mm[:ss]]]`. Text with neither seconds nor an offset is
@@ -77,7 +141,7 @@ impl DateTime {
             _ => ((0, 0), rest),
         };
         if second == 60 {
-            attoseconds += 10u64.pow(FRACTION_DIGIT_COUNT);
+            attoseconds += ATTOSECONDS_PER_SECOND;
         }
         let parse_field = |offset: usize| Some(parse_digits(&start[offset..offset + 2])? as u32);
         let year = parse_digits(&start[..4])? as i32;
@@ -164,6 +228,10 @@ pub struct LargeInteger {
 }
 
 impl LargeInteger {
+    pub(crate) fn get_nearest(&self) -> Number {
+        self.nearest
+    }
+
     /// Returns the value of the [large](Number::is_large) float `nearest`.
     pub(crate) fn from_float(nearest: Number) -> Self {
         Self {

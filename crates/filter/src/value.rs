@@ -3,6 +3,7 @@
 //! Two values of the same [`TypedValue`] variant compare as such. Any other pair compares as JSON
 //! scalars, so a date or another prefix is a valid bound for date-times.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::cmp::Ordering;
 
@@ -67,6 +68,19 @@ impl<'a> RowValue<'a> {
             text,
             typed: OnceCell::new(),
         })
+    }
+
+    /// Returns the value of a row that spells `operand` in the same way.
+    pub fn from_operand(operand: &'a Operand) -> Self {
+        Self {
+            scalar: match &operand.scalar {
+                Scalar::String(text) => Scalar::String(Cow::Borrowed(text)),
+                scalar => scalar.clone(),
+            },
+            // Only the parse of `typed` would read it.
+            text: JsonText::new(""),
+            typed: OnceCell::from(operand.typed.clone()),
+        }
     }
 
     /// Returns the typed value if there is one, and otherwise the JSON scalar.

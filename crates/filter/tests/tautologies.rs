@@ -81,6 +81,68 @@ fn a_match_implies_a_match_of_fewer_terms() {
     }
 }
 
+/// Returns the filter that a row passes unless it satisfies `premise` and fails `conclusion`.
+fn parse_implication(premise: &Value, conclusion: &Value) -> Filter {
+    parse_filter(&json!({"$or": [{"a": {"$not": premise}}, {"a": conclusion}]}))
+}
+
+#[test]
+fn conditions_of_different_kinds_imply_each_other() {
+    let (uuid, time) = (
+        "0a1b2c3d-0000-4000-8000-00000000000f",
+        "2026-03-01T12:00:00Z",
+    );
+    for (premise, conclusion) in [
+        (json!({"$gt": false}), json!({"$eq": true})),
+        (json!({"$match": "refund"}), json!({"$gte": ""})),
+        (json!({"$eq": ["x", "y"]}), json!({"$eq": "x"})),
+        (json!({"$eq": ["x"]}), json!({"$ne": ["y"]})),
+        (json!({"$eq": "refund"}), json!({"$match": "refund"})),
+        (json!({"$lte": ""}), json!({"$eq": ""})),
+        (json!({"$gt": 1}), json!({"$gte": 1.0_f64.next_up()})),
+        (
+            json!({"$gt": 1_u64 << 60}),
+            json!({"$gte": (1_u64 << 60) + 1}),
+        ),
+        (json!({"$eq": uuid}), json!({"$gte": uuid})),
+        (json!({"$eq": time}), json!({"$lt": "2027"})),
+        (json!({"$eq": time}), json!({"$gt": "2026-03-01T11:00:00Z"})),
+    ] {
+        let result = parse_implication(&premise, &conclusion).is_tautology();
+        assert_eq!(result, Ok(true), "{premise} implies {conclusion}");
+    }
+}
+
+#[test]
+fn a_single_failing_value_suffices() {
+    for (premise, conclusion) in [
+        (json!({"$gt": 1}), json!({"$gt": 1.0_f64.next_up()})),
+        (
+            json!({"$gt": 1_u64 << 60}),
+            json!({"$gt": (1_u64 << 60) + 1}),
+        ),
+        (json!({"$gt": "a"}), json!({"$gt": "a\0"})),
+        (json!({"$gte": "late refund"}), json!({"$match": "late"})),
+        (json!({"$match": "東京 Ord-88213"}), json!({"$lt": "z"})),
+        (
+            json!({"$eq": "9999-12-31T23:59:59-05:00"}),
+            json!({"$eq": 1}),
+        ),
+        (
+            json!({"$eq": "0000-01-01T00:00:00+05:00"}),
+            json!({"$eq": 1}),
+        ),
+        (json!({"$eq": "2016-12-31T23:59:60.5Z"}), json!({"$eq": 1})),
+        (
+            json!({"$gt": "2026-03-01T12:00:00Z"}),
+            json!({"$gte": "2026-03-01T08:00:00-05:00"}),
+        ),
+    ] {
+        let result = parse_implication(&premise, &conclusion).is_tautology();
+        assert_eq!(result, Ok(false), "{premise} does not imply {conclusion}");
+    }
+}
+
 #[test]
 fn the_largest_filters_are_decided_within_the_stack_and_the_step_limit() {
     let names = (1..2 * MAX_FILTER_CONDITIONS).map(|index| format!("a{index}"));
@@ -242,6 +304,102 @@ fn generate_filter_of_three_attributes() -> impl Strategy<Value = Value> {
     combine_leaves(leaf, 24)
 }
 
+/// Returns filters on the attribute `a` with every operator.
+fn generate_filter_with_operands(
+    operands: Vec<Value>,
+    texts: &'static [&'static str],
+) -> impl Strategy<Value = Value> {
+    let bounds = Vec::from_iter(operands.iter().filter(|value| !value.is_null()).cloned());
+    let list = prop::collection::vec(prop::sample::select(operands), 0..=2);
+    let condition = prop_oneof![
+        1 => Just(json!({"$exists": true})),
+        4 => list.clone().prop_map(|keys| json!({"$in": keys})),
+        2 => list.prop_map(|elements| json!({"$eq": elements})),
+        6 => (r"\$[gl]te?", prop::sample::select(bounds))
+            .prop_map(|(operator, bound)| json!({operator: bound})),
+        3 => prop::sample::select(texts).prop_map(|text| json!({"$match": text})),
+    ];
+    let leaf = (condition, any::<bool>()).prop_map(|(condition, is_negated)| match is_negated {
+        true => json!({"a": {"$not": condition}}),
+        false => json!({"a": condition}),
+    });
+    // Three conditions of a clause can require three separate elements.
+    let clause = prop::collection::vec(leaf, 1..=3).prop_map(|leaves| json!({"$or": leaves}));
+    prop::collection::vec(clause, 1..=2).prop_map(|clauses| json!({"$and": clauses}))
+}
+
+/// Returns whether `filter` passes a row without `a`, and every row in which `a` is one of
+/// `values`, an array of up to two of them, or an array of three different ones.
+fn passes_all_rows(filter: &Filter, values: &[Value]) -> bool {
+    let values = Vec::from_iter(values.iter().map(Value::to_string));
+    let passes = |value: &str| filter.matches(&format!(r#"{{"a":{value}}}"#));
+    filter.matches("{}")
+        && passes("[]")
+        && values.iter().all(|value| passes(value))
+        && values.iter().all(|first| {
+            passes(&format!("[{first}]"))
+                && (values.iter()).all(|second| passes(&format!("[{first},{second}]")))
+        })
+        && (0..values.len()).all(|third| {
+            (0..third).all(|second| {
+                let suffix = format!("{},{}]", values[second], values[third]);
+                (values[..second].iter()).all(|first| passes(&format!("[{first},{suffix}")))
+            })
+        })
+}
+
+fn list_plain_operands() -> Vec<Value> {
+    Vec::clone(
+        json!([null, false, true, 1, "", "b", "b d"])
+            .as_array()
+            .unwrap(),
+    )
+}
+
+/// Returns a value for each combination of results that conditions on [`list_plain_operands`] and
+/// on the terms `b` and `d` can have.
+fn list_plain_values() -> Vec<Value> {
+    let mut values = list_plain_operands();
+    values.extend([json!({}), json!(0), json!(2)]);
+    for prefix in ["a", "b a", "c"] {
+        values.extend(["", " b", " d", " b d"].map(|terms| json!(format!("{prefix}{terms}"))));
+    }
+    values
+}
+
+fn list_typed_operands() -> Vec<Value> {
+    let operands = json!([
+        "2026-03-01T12:00:00Z",
+        "2026-03-01T08:00:00-05:00",
+        "0A1B2C3D-0000-4000-8000-00000000000F",
+        "2026",
+        1e20,
+    ]);
+    Vec::clone(operands.as_array().unwrap())
+}
+
+/// Returns the typed operands, other spellings of them, and their neighbors in both orders.
+fn list_typed_values() -> Vec<Value> {
+    let mut values = list_typed_operands();
+    let others = json!([
+        {},
+        0,
+        1e21,
+        "",
+        "z",
+        "0B",
+        "2026-03-01T09",
+        "2026-03-01T12:00:00Z ",
+        "2026-03-01T13:00:00Z",
+        "0a1b2c3d-0000-4000-8000-00000000000f",
+        "2026-03-01T02:00:00Z",
+        "2026-03-01T12:30:00Z",
+        "2026-03-01T14:00:00Z",
+    ]);
+    values.extend_from_slice(others.as_array().unwrap());
+    values
+}
+
 fn combine_leaves(
     leaf: impl Strategy<Value = Value> + 'static,
     leaf_count: u32,
@@ -274,6 +432,26 @@ proptest! {
         let parsed = parse_filter(&filter);
         let expected =
             parsed.matches("{}") && (0..1 << values.len()).all(|mask| parsed.matches(&format_row(mask)));
+        prop_assert_eq!(parsed.is_tautology().unwrap(), expected, "{}", filter);
+    }
+
+    #[test]
+    fn the_search_is_exact_for_every_operator(
+        filter in generate_filter_with_operands(list_plain_operands(), &["b", "d", "b d"]),
+    ) {
+        let parsed = parse_filter(&filter);
+        let expected = passes_all_rows(&parsed, &list_plain_values());
+        prop_assert_eq!(parsed.is_tautology().unwrap(), expected, "{}", filter);
+    }
+
+    #[test]
+    fn the_search_is_exact_for_typed_operands(
+        filter in generate_filter_with_operands(list_typed_operands(), &["b"]),
+    ) {
+        let parsed = parse_filter(&filter);
+        let mut values = list_typed_values();
+        values.extend(["0 b", "1 b", "2026 b", "2026-03-01T09 b", "b"].map(Value::from));
+        let expected = passes_all_rows(&parsed, &values);
         prop_assert_eq!(parsed.is_tautology().unwrap(), expected, "{}", filter);
     }
 
