@@ -327,6 +327,11 @@ impl ChangeListener for ChangeFeed {
             if !changes.expired.is_empty() {
                 if let Some(indexes) = collections.get(&changes.collection) {
                     indexes.record_expiry(batch.timestamp);
+                    if let Some(text) = &indexes.text {
+                        text.structure
+                            .expired_rows
+                            .push(&changes.expired, previous_timestamp);
+                    }
                 }
                 state.expired_row_count += changes.expired.len();
                 state.expired_rows.push_back(ExpiredRows {

@@ -61,11 +61,16 @@ impl Reclaimer {
         }
         let had_rows = !self.collections.is_empty();
         self.collections.retain(|(id, indexes)| {
-            snapshot.get_table(*id).is_some_and(|table| {
+            let has_rows = snapshot.get_table(*id).is_some_and(|table| {
                 !indexes
                     .iter()
                     .all(|index| index.remove_expired_rows(table, thread_pool, deadline))
-            })
+            });
+            if let Some(text) = indexes.text.as_ref().filter(|_| !has_rows) {
+                let expired_rows = &text.structure.expired_rows;
+                expired_rows.pop_front(expired_rows.copy_tail(self.floor).len());
+            }
+            has_rows
         });
         if !self.collections.is_empty() {
             return Workload::Due;

@@ -26,6 +26,7 @@ use self::tail::TailCache;
 use crate::checkpoint::parts::{ImageReader, ImageWriter};
 use crate::context::EngineContext;
 use crate::image::{ImageSink, Part, group_by_size, load_parts};
+use crate::pipeline::backlog::Backlog;
 use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
 use crate::slot_set::SlotSet;
 
@@ -33,10 +34,16 @@ use crate::slot_set::SlotSet;
 const MIN_BATCH_ROWS: usize = 128;
 /// The rows that one thread inverts into a segment. Their postings fit its cache.
 const CHUNK_ROWS: usize = 1_024;
+/// The queue of expired rows shrinks to this length.
+const MIN_EXPIRED_ROW_CAPACITY: usize = 1_024;
+/// Looking an expired row up costs about as much as testing the visibility of this many documents.
+const DOCUMENTS_PER_EXPIRED_ROW: usize = 16;
 
 pub(crate) struct ManagedTextIndex {
     pub index: TextIndex,
     pub attribute_names: Vec<String>,
+    /// The rows that have expired and that the segments may still have, in the order of their expiry.
+    pub expired_rows: Backlog,
     tail_cache: TailCache,
     /// The rows that have an empty document, because their strings were damaged. They stay in the tail.
     damaged_slots: RwLock<BTreeSet<Slot>>,
@@ -48,6 +55,7 @@ impl ManagedTextIndex {
         Self {
             index: TextIndex::new(context.options.max_merge_bytes),
             attribute_names: collection.text_attributes.clone(),
+            expired_rows: Backlog::new(MIN_EXPIRED_ROW_CAPACITY, Timestamp::ZERO),
             tail_cache: TailCache::default(),
             damaged_slots: RwLock::default(),
             context: Arc::clone(context),
@@ -86,7 +94,7 @@ impl TrackedIndex<ManagedTextIndex> {
     }
 
     /// Returns a reader that has every visible row of `table`, which the index must cover. Its
-    /// statistics count each of them once, and no row that was committed later.
+    /// statistics count each of them once, and no other row.
     pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
         let ManagedTextIndex {
             index, tail_cache, ..
@@ -116,9 +124,15 @@ impl TrackedIndex<ManagedTextIndex> {
             tail.push((slot.0, document));
         }
         // The indexer runs meanwhile, so the segments can have rows of the tail, and later ones.
-        let min_timestamp = (rows.iter().map(|(_, row)| row.commit_timestamp))
+        let mut min_timestamp = (rows.iter().map(|(_, row)| row.commit_timestamp))
             .fold(table.get_timestamp().next(), Timestamp::min);
-        let mut reader = index.open_reader(tail);
+        // A row leaves this queue only after its removal, so the queue must be copied first.
+        let mut expired_slots = self.structure.expired_rows.copy_tail(table.get_timestamp());
+        if expired_slots.len() * DOCUMENTS_PER_EXPIRED_ROW > table.get_row_count() {
+            (expired_slots, min_timestamp) = (Vec::new(), Timestamp::ZERO);
+        }
+        expired_slots.retain(|&slot| !table.is_visible(slot));
+        let mut reader = index.open_live_reader(tail, bytemuck::cast_slice(&expired_slots));
         reader.restrict_recent_segments(min_timestamp.0, |key| table.is_visible(Slot(key)));
         Ok(reader)
     }

@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use rand::prelude::*;
 use tidegate_core::preemption::set_scheduler;
 use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Scope;
 use tidegate_index::{ReadView, SearchQuery, TextQuery};
 
 use crate::fixture::*;
-use crate::text::{create_row, open_text_view, set_text_attributes};
+use crate::text::{Model, change_rows, create_row, open_text_view, set_text_attributes};
 
 const ROW_COUNT: u64 = 400;
 
@@ -129,4 +130,76 @@ fn rows_that_a_load_drops_from_the_saved_index_do_not_count() {
         let expected = list_scores(&open_text_view(&indexed_fixture));
         assert_eq!(list_scores(&open_text_view(&fixture)), expected);
     });
+}
+
+#[test]
+fn deleted_rows_and_replaced_versions_do_not_count() {
+    let indexed_fixture = create_fixture(0);
+    // With few expired rows a reader looks each one up, and with many it tests every document.
+    for extra_count in [3, 90] {
+        let mut fixture = create_fixture(0);
+        let extra_numbers = ROW_COUNT..ROW_COUNT + extra_count;
+        // The rows of one write share a segment, of which too few expire for a rewrite.
+        write_rows(&mut fixture, 0..extra_numbers.end);
+        index_tail(&fixture);
+        let old_view = open_text_view(&fixture);
+        let check_scores = |fixture: &Fixture| {
+            check_each_search(|list_scores| {
+                let expected = list_scores(&open_text_view(&indexed_fixture));
+                assert_eq!(list_scores(&open_text_view(fixture)), expected);
+            });
+        };
+        fixture.write(&[], &Vec::from_iter(extra_numbers));
+        write_rows(&mut fixture, 1..3);
+        fixture.wait_until_indexed();
+        // The old view keeps the expired rows in the index.
+        check_scores(&fixture);
+        let old_watermark = old_view.get_watermark().0;
+        drop(old_view);
+        wait_until("the old watermark has expired", || {
+            fixture.engine.open_view_at(SEARCH, old_watermark).err()
+        });
+        check_scores(&fixture);
+    }
+}
+
+#[test]
+fn rows_that_expire_after_the_watermark_count() {
+    check_each_search(|list_scores| {
+        let mut fixture = create_fixture(0);
+        let view = open_text_view(&fixture);
+        let expected = list_scores(&view);
+        fixture.write(&[], &[1, 2, 3]);
+        index_tail(&fixture);
+        assert_eq!(list_scores(&view), expected);
+    });
+}
+
+#[test]
+fn scores_under_churn_equal_those_of_an_index_of_the_live_rows() {
+    let text = TextQuery::parse("w1 w2 w40", None).unwrap();
+    let query = SearchQuery {
+        text: Some(&text),
+        ..build_query(&[], 100)
+    };
+    let list_scores = |fixture: &Fixture| {
+        let view = open_text_view(fixture);
+        Vec::from_iter(view.search(&query).unwrap().map(|hit| hit.score))
+    };
+    let create_empty_fixture = || {
+        let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+        set_text_attributes(&mut fixture, &["body"]);
+        fixture
+    };
+    let (mut fixture, mut model) = (create_empty_fixture(), Model::new());
+    let mut rng = StdRng::seed_from_u64(1);
+    for row_count in [3_000, 20, 600, 5, 1_500, 40] {
+        change_rows(&mut fixture, &mut model, row_count, &mut rng);
+        let scores = list_scores(&fixture);
+        let mut new_fixture = create_empty_fixture();
+        let rows = (model.iter()).map(|(&number, text)| create_row(number, text.clone()));
+        new_fixture.load(&Vec::from_iter(rows));
+        let expected = list_scores(&new_fixture);
+        assert_eq!([&scores, &list_scores(&fixture)], [&expected; 2]);
+    }
 }

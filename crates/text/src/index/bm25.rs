@@ -7,8 +7,8 @@
 //! impact = frequency / (frequency + K1 · (1 − B + B · length / mean length))
 //! ```
 //!
-//! The statistics include removed documents until their segment is rewritten, unless the reader is
-//! [restricted](TextReader::restrict_statistics).
+//! The reader decides which documents the statistics count. See
+//! [`open_live_reader`](super::TextIndex::open_live_reader).
 
 use super::document::hash_term;
 use super::max_score::{SegmentSearch, WindowScores};
@@ -128,7 +128,7 @@ impl<'a> Bm25Query<'a> {
                         None => term.match_count += list.len(),
                         Some(subset) => {
                             Cursor::new(list).visit_range(0, END_ORDINAL, |ordinal, _| {
-                                term.match_count += usize::from(subset.is_member[ordinal as usize]);
+                                term.match_count += usize::from(subset.contains(ordinal));
                             })
                         }
                     }

@@ -2,7 +2,7 @@
 //!
 //! It is log-structured. Each batch of documents becomes an immutable [`Segment`], and compaction
 //! merges segments of similar size. A removal sets a bit, and a segment is rewritten once a quarter
-//! of its documents are removed. Readers take no lock.
+//! of its documents are removed. Readers hold a lock only while they are opened.
 //!
 //! The caller names each document by a small integer, its *key*, which it may reuse after a removal.
 //! Within a segment, documents have consecutive *ordinals*.
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
 pub use self::bm25::{Bm25Query, HitSink};
 pub use self::document::Document;
@@ -45,8 +45,8 @@ const KEYS_PER_LOCK: usize = 1_024;
 pub struct TextIndex {
     /// Largest first, so that a search has a high threshold early.
     segments: ArcSwap<Vec<Arc<Segment>>>,
-    /// For each key, its ordinal in the segment that has it. Held during every change.
-    ordinals: Mutex<Vec<u32>>,
+    /// For each key, its ordinal in the segment that has it. Held exclusively during every change.
+    ordinals: RwLock<Vec<u32>>,
     max_merge_bytes: usize,
     /// Random, so that no pair of terms collides on every replica.
     hash_seed: AtomicU64,
@@ -58,7 +58,7 @@ impl TextIndex {
     pub fn new(max_merge_bytes: Option<usize>) -> Self {
         Self {
             segments: ArcSwap::default(),
-            ordinals: Mutex::default(),
+            ordinals: RwLock::default(),
             max_merge_bytes: max_merge_bytes.unwrap_or(usize::MAX).min(MAX_MERGED_BYTES),
             hash_seed: AtomicU64::new(rand::random()),
         }
@@ -84,7 +84,7 @@ impl TextIndex {
     pub fn find_segments(&self, keys: &[u32]) -> Vec<Arc<Segment>> {
         let mut found = Vec::new();
         for keys in keys.chunks(KEYS_PER_LOCK) {
-            let (ordinals, segments) = (self.ordinals.lock(), self.segments.load());
+            let (ordinals, segments) = (self.ordinals.read(), self.segments.load());
             for &key in keys {
                 let has_key = |segment: &&Arc<Segment>| {
                     segment.get_live_key(ordinals[key as usize]) == Some(key)
@@ -109,14 +109,41 @@ impl TextIndex {
         }
     }
 
+    /// Like [`open_reader`](Self::open_reader), but the statistics count neither the removed
+    /// documents nor those with `expired_keys`, which need not be in the index.
+    pub fn open_live_reader(
+        &self,
+        tail: Vec<(u32, Arc<Document>)>,
+        expired_keys: &[u32],
+    ) -> TextReader {
+        let ordinals = self.ordinals.read();
+        let mut reader = self.open_reader(tail);
+        let segments = &reader.segments;
+        reader.subsets = Vec::from_iter(segments.iter().map(|segment| {
+            let has_removals = segment.get_live_count() < segment.get_document_count();
+            has_removals.then(|| segment.copy_live_documents())
+        }));
+        for &key in expired_keys {
+            if let Some(&ordinal) = ordinals.get(key as usize)
+                && let Some(index) =
+                    (segments.iter()).position(|segment| segment.get_live_key(ordinal) == Some(key))
+            {
+                reader.subsets[index]
+                    .get_or_insert_with(|| segments[index].copy_live_documents())
+                    .exclude_document(&segments[index], ordinal);
+            }
+        }
+        reader
+    }
+
     /// Adds the documents of `segment`, whose keys must not be in the index.
     pub fn insert(&self, segment: Segment) {
-        self.replace_segments(&mut self.ordinals.lock(), &[], segment);
+        self.replace_segments(&mut self.ordinals.write(), &[], segment);
     }
 
     /// Removes documents, whose keys must be in the index.
     pub fn remove(&self, keys: impl IntoIterator<Item = u32>) {
-        let ordinals = self.ordinals.lock();
+        let ordinals = self.ordinals.write();
         let segments = self.segments.load();
         for key in keys {
             let ordinal = ordinals[key as usize];
@@ -140,14 +167,14 @@ impl TextIndex {
             return false;
         }
         let merge = Segment::merge(&inputs, |_| true, || {});
-        let mut ordinals = self.ordinals.lock();
+        let mut ordinals = self.ordinals.write();
         self.replace_segments(&mut ordinals, &inputs, merge.apply_later_removals());
         true
     }
 
     /// Returns the size of the index.
     pub fn get_memory_bytes(&self) -> usize {
-        let ordinal_bytes = self.ordinals.lock().capacity() * size_of::<u32>();
+        let ordinal_bytes = self.ordinals.read().capacity() * size_of::<u32>();
         ordinal_bytes + sum_memory_bytes(&self.segments.load())
     }
 

@@ -17,24 +17,40 @@ pub struct TextReader {
 }
 
 /// The documents of a segment that count toward the statistics.
-#[derive(Default)]
 pub(super) struct DocumentSubset {
     /// By ordinal.
-    pub is_member: Vec<bool>,
+    pub excluded_bits: Vec<u64>,
     pub nonempty_count: usize,
     pub total_length: u64,
 }
 
 impl DocumentSubset {
     fn new(segment: &Segment, mut is_included: impl FnMut(u32) -> bool) -> Self {
-        let mut subset = Self::default();
-        subset.is_member = Vec::from_iter((0..).zip(&segment.lengths).map(|(ordinal, &length)| {
-            let is_member = segment.get_live_key(ordinal).is_some_and(&mut is_included);
-            subset.nonempty_count += usize::from(is_member && length > 0);
-            subset.total_length += u64::from(is_member) * u64::from(length);
-            is_member
-        }));
+        let mut subset = Self {
+            excluded_bits: vec![0; segment.get_document_count().div_ceil(64)],
+            nonempty_count: segment.nonempty_count,
+            total_length: segment.total_length,
+        };
+        for ordinal in 0..segment.get_document_count() as u32 {
+            if !segment.get_live_key(ordinal).is_some_and(&mut is_included) {
+                subset.exclude_document(segment, ordinal);
+            }
+        }
         subset
+    }
+
+    #[inline]
+    pub fn contains(&self, ordinal: u32) -> bool {
+        self.excluded_bits[ordinal as usize / 64] >> (ordinal % 64) & 1 == 0
+    }
+
+    pub fn exclude_document(&mut self, segment: &Segment, ordinal: u32) {
+        if self.contains(ordinal) {
+            let length = segment.lengths[ordinal as usize];
+            self.excluded_bits[ordinal as usize / 64] |= 1 << (ordinal % 64);
+            self.nonempty_count -= usize::from(length > 0);
+            self.total_length -= u64::from(length);
+        }
     }
 }
 
@@ -68,10 +84,12 @@ impl TextReader {
         let mut tail_keys = Vec::from_iter(self.tail.iter().map(|(key, _)| *key));
         tail_keys.sort_unstable();
         let is_included = |key| is_visible(key) && tail_keys.binary_search(&key).is_err();
-        let create_subset = |segment: &Arc<Segment>| {
-            is_recent(segment).then(|| DocumentSubset::new(segment, is_included))
-        };
-        self.subsets = self.segments.iter().map(create_subset).collect();
+        self.subsets.resize_with(self.segments.len(), || None);
+        for (segment, subset) in self.segments.iter().zip(&mut self.subsets) {
+            if is_recent(segment) {
+                *subset = Some(DocumentSubset::new(segment, is_included));
+            }
+        }
     }
 
     /// Returns an upper bound of the length of [`find_matches`](Self::find_matches), without

@@ -9,6 +9,7 @@ use bytemuck::{Pod, Zeroable, cast_slice, pod_collect_to_vec};
 use super::Document;
 use super::bm25::ImpactFunction;
 use super::postings::{BLOCK_LENGTH, Block, Cursor, END_ORDINAL, Posting, PostingList};
+use super::reader::DocumentSubset;
 
 /// The mean number of terms between two entries of [`Segment::bucket_starts`].
 const TERMS_PER_BUCKET: usize = 2;
@@ -36,6 +37,9 @@ pub struct Segment {
     pub(super) max_timestamp: u64,
     removed_bits: Vec<AtomicU64>,
     removed_count: AtomicUsize,
+    /// The shares of the removed documents in `total_length` and in `nonempty_count`.
+    removed_length: AtomicU64,
+    removed_nonempty_count: AtomicUsize,
     /// Ascending by hash, and followed by a sentinel.
     terms: Vec<TermEntry>,
     /// For equal ranges of hashes, the index of the first term that is not below the range.
@@ -179,7 +183,7 @@ impl Segment {
         }
     }
 
-    /// Returns the segment without its removed documents, which BM25's statistics would count.
+    /// Returns the segment without its removed documents.
     pub fn discard_removed_documents(self) -> Self {
         if self.get_live_count() == self.get_document_count() {
             return self;
@@ -346,6 +350,24 @@ impl Segment {
     pub(super) fn remove_document(&self, ordinal: u32) {
         self.removed_bits[ordinal as usize / 64].fetch_or(1 << (ordinal % 64), Ordering::Release);
         self.removed_count.fetch_add(1, Ordering::Relaxed);
+        let length = self.lengths[ordinal as usize];
+        self.removed_length
+            .fetch_add(length.into(), Ordering::Relaxed);
+        self.removed_nonempty_count
+            .fetch_add(usize::from(length > 0), Ordering::Relaxed);
+    }
+
+    /// Returns the documents that are not removed. No removal may run during this call.
+    pub(super) fn copy_live_documents(&self) -> DocumentSubset {
+        let removed_bits = self.removed_bits.iter();
+        DocumentSubset {
+            excluded_bits: removed_bits
+                .map(|word| word.load(Ordering::Relaxed))
+                .collect(),
+            nonempty_count: self.nonempty_count
+                - self.removed_nonempty_count.load(Ordering::Relaxed),
+            total_length: self.total_length - self.removed_length.load(Ordering::Relaxed),
+        }
     }
 
     /// Returns the size of the segment.
