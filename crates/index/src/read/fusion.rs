@@ -1,6 +1,6 @@
 //! Fuses the two rankings of a hybrid search, by the rules of [`tidegate_text::hybrid`].
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result, RowKey, Watermark};
 use tidegate_store::{Slot, TableView};
@@ -35,6 +35,35 @@ pub(super) fn resolve_shard_hits(
         })
     };
     hits.iter().map(resolve_hit).collect()
+}
+
+/// Returns the slots of the `hits` that `ranking` lacks.
+pub(super) fn list_missing_slots(hits: &Ranking, ranking: &Ranking) -> Vec<Slot> {
+    let ranked_slots = FxHashSet::from_iter(ranking.iter().map(|hit| hit.item));
+    let slots = hits.iter().map(|hit| hit.item);
+    slots.filter(|slot| !ranked_slots.contains(slot)).collect()
+}
+
+/// Returns whether the last two rows of `ranking` have the same score.
+pub(super) fn has_tied_end(ranking: &Ranking, scale: ScoreScale) -> bool {
+    ranking.last_chunk().is_some_and(|hits: &[_; 2]| {
+        let [left, right] = hits.map(|hit| scale.to_score(hit.rank.get_distance()));
+        left == right
+    })
+}
+
+/// Adds to `ranking` those of `hits` that score at least as well as its last row.
+pub(super) fn extend_ranking(ranking: &mut Ranking, mut hits: Ranking, scale: ScoreScale) {
+    let get_score = |hit: &Ranked<Slot, Slot>| scale.to_score(hit.rank.get_distance());
+    let Some(last_score) = ranking.last().map(get_score) else {
+        return;
+    };
+    let missing_slots = FxHashSet::from_iter(list_missing_slots(&hits, ranking));
+    hits.retain(|hit| {
+        missing_slots.contains(&hit.item) && scale.is_within(get_score(hit), last_score)
+    });
+    ranking.extend(hits);
+    ranking.sort_unstable();
 }
 
 /// Returns the `query.k` rows with the best fused score, of which the text has the share `text_weight`.

@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
+use tidegate_core::limits::MAX_K;
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::quote;
-use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_core::{Error, ErrorCode, Result, RowKey};
 use tidegate_filter::{Filter, Scope};
-use tidegate_store::{Slot, TableView};
+use tidegate_store::{Row, Slot, TableView};
 use tidegate_text::{Bm25Query, HitSink, TermSet, TextReader, hybrid};
 
 use super::count::MIN_PARALLEL_COUNT;
-use super::fusion::fuse_rankings;
+use super::fusion::{extend_ranking, fuse_rankings, has_tied_end, list_missing_slots};
 use super::groups::rank_groups;
 use super::view::Ranking;
 use super::{ReadView, SearchQuery};
 use crate::IndexSet;
-use crate::collector::{Collector, Rank, ScoreScale};
+use crate::collector::{Collector, Rank, Ranked, ScoreScale};
 use crate::grouping::Grouping;
 use crate::pipeline::tracked_index::TrackedIndex;
 use crate::slot_set::SlotSet;
@@ -26,6 +27,8 @@ const MAX_INTERACTIVE_POSTINGS: usize = 100_000;
 const MAX_INTERACTIVE_TERMS: usize = 32;
 /// Tokenizing and scoring a row costs about as much as visiting this many postings.
 const POSTINGS_PER_TOKENIZED_ROW: usize = 1_000;
+/// Excluding an expired row from the statistics costs about as much as visiting this many postings.
+const POSTINGS_PER_EXPIRED_ROW: usize = 25;
 /// Testing a row's attributes costs about as much as setting this many bits.
 const BITS_PER_TESTED_ROW: f32 = 200.0;
 /// A search offers about this many rows that pass its filter for each hit.
@@ -90,7 +93,9 @@ impl ReadView {
         let is_large = |table: TableView<'_>| table.get_slot_count() as usize >= MIN_PARALLEL_COUNT;
         text.terms.len() > MAX_INTERACTIVE_TERMS
             || query.scope.is_some() && self.get_table().is_ok_and(is_large)
-            || Bm25Query::new(&reader, &text.terms).count_postings() > MAX_INTERACTIVE_POSTINGS
+            || Bm25Query::new(&reader, &text.terms).count_postings()
+                + POSTINGS_PER_EXPIRED_ROW * index.structure.expired_rows.get_row_count()
+                > MAX_INTERACTIVE_POSTINGS
             || query.filter.is_some_and(Filter::has_match)
             || query
                 .get_vector_part()
@@ -127,13 +132,67 @@ impl ReadView {
         let weight = text
             .weight
             .unwrap_or(hybrid::get_default_weight(bm25.has_rare_code(), coverage));
-        let hits = fuse_rankings(query, table, &vector_hits, &text_hits, weight);
-        // The rows that fill a group are in neither ranking, so their fused score is 0.
+        let fuse_hits =
+            |query: &SearchQuery<'_>, mut vector_hits: Ranking, mut text_hits: Ranking| {
+                // A ranking has only some of the rows that tie with its last one.
+                if text_hits.len() >= hybrid::count_fused_hits(query.k) {
+                    let slots = list_missing_slots(&vector_hits, &text_hits);
+                    let others = score_texts(slots, &bm25, &index.structure, table)?;
+                    extend_ranking(&mut text_hits, others, ScoreScale::Similarity);
+                }
+                // Vectors may be on the disk, and rarely tie.
+                let scale = ScoreScale::from(table.get_collection().settings.metric);
+                if has_tied_end(&vector_hits, scale) {
+                    let slots = list_missing_slots(&text_hits, &vector_hits);
+                    let others = self.score_vectors(slots, &vector_part, table)?;
+                    extend_ranking(&mut vector_hits, others, scale);
+                }
+                Ok::<_, Error>(fuse_rankings(
+                    query,
+                    table,
+                    &vector_hits,
+                    &text_hits,
+                    weight,
+                ))
+            };
+        let hits = fuse_hits(query, vector_hits, text_hits)?;
+        // The rows that fill a group are in neither ranking. Each round fuses rankings of its own,
+        // and scales their scores into a range below those of the earlier rounds.
+        let get_score =
+            |hit: &Ranked<_, _>| ScoreScale::Similarity.to_score(hit.rank.get_distance());
+        let min_score = (hits.iter().map(get_score)).rfind(|&score| score > 0.0);
+        let mut divisor = 1.0;
         rank_groups(query, table, Some(hits), |round| {
-            let mut hits = self.find_nearest_rows(round, table)?;
-            hits.iter_mut().for_each(|hit| hit.rank = Rank::new(0.0));
+            let part = round.get_vector_part().expect("the search has a vector");
+            let vector_hits = self.find_nearest_rows(&part, table)?;
+            let mut hits = fuse_hits(round, vector_hits, rank_by_bm25(&part, &bm25)?)?;
+            divisor += 1.0;
+            for hit in hits.iter_mut().filter(|hit| get_score(hit) > 0.0) {
+                let score = min_score.unwrap_or(0.0) / (divisor + 1.0 - get_score(hit));
+                hit.rank = Rank::from_score(ScoreScale::Similarity, score, hit.rank.is_own());
+            }
             Ok(hits)
         })
+    }
+
+    /// Ranks the visible rows in `slots` by their distance from the vector of `query`.
+    fn score_vectors(
+        &self,
+        slots: Vec<Slot>,
+        query: &SearchQuery<'_>,
+        table: TableView<'_>,
+    ) -> Result<Ranking> {
+        let rows = table.read_rows(slots.into_iter());
+        let keys = Vec::from_iter(rows.map(|(_, row)| RowKey::from_id(row.id)));
+        let query = SearchQuery {
+            k: keys.len().clamp(1, MAX_K),
+            own_rows: &keys,
+            is_own_rows_only: true,
+            is_secondary: true,
+            grouping: None,
+            ..*query
+        };
+        self.find_nearest_rows(&query, table)
     }
 
     /// Returns a reader whose statistics reveal nothing about the rows outside of `scope`.
@@ -227,6 +286,28 @@ impl ReadView {
 
         hits.collector.into_sorted_vec()
     }
+}
+
+/// Returns the visible rows in `slots` with their BM25 scores, in no particular order.
+fn score_texts(
+    slots: Vec<Slot>,
+    bm25: &Bm25Query<'_>,
+    index: &ManagedTextIndex,
+    table: TableView<'_>,
+) -> Result<Ranking> {
+    let score_row = |(slot, row): (Slot, Row<'_>)| {
+        yield_thread()?;
+        let score = bm25.score_document(&index.tokenize_row(&row.attributes.read()));
+        Ok(Ranked {
+            rank: Rank::from_score(ScoreScale::Similarity, score, false),
+            key: slot,
+            item: slot,
+        })
+    };
+    table
+        .read_rows_with_attributes(slots.into_iter())
+        .map(score_row)
+        .collect()
 }
 
 /// Returns the slots of the rows that the session's token names.

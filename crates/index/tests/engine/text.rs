@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use tidegate_core::command::Operation;
 use tidegate_core::{ErrorCode, IndexKind, Metric, RowKey};
-use tidegate_filter::Filter;
+use tidegate_filter::{Filter, GroupAttribute};
+use tidegate_index::grouping::Grouping;
 use tidegate_index::{IndexSet, ReadTarget, ReadView, SearchQuery, TextQuery};
 
 use crate::fixture::*;
@@ -225,4 +226,78 @@ fn an_unknown_hit_of_a_shard_is_refused_with_a_watermark_and_a_retry_delay() {
     assert_eq!(error.code, ErrorCode::NotReady);
     assert_eq!(error.watermark, Some(view.get_watermark()));
     assert!(error.retry_after_ms.is_some());
+}
+
+#[test]
+fn the_rows_that_fill_a_group_of_a_hybrid_search_are_ranked_by_both_scores() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+    set_text_attributes(&mut fixture, &["body"]);
+    let create_vector = |distance: u64| [vec![distance as f32], vec![0.0; DIMENSION - 1]].concat();
+    // Row 0 is the best by both scores. The rest of its group is in neither ranking.
+    let rows = Vec::from_iter((0..210).map(|number| {
+        let (group, body) = match number {
+            0 => (0, "refund refund"),
+            1..=199 => (number, "refund"),
+            201 | 209 => (0, "refund of a late order"),
+            _ => (0, "order"),
+        };
+        TestRow {
+            number,
+            vector: create_vector(number),
+            attributes: format!(r#"{{"body":"{body}","group":{group}}}"#),
+        }
+    }));
+    fixture.load(&rows);
+    let (view, vector) = (open_text_view(&fixture), create_vector(0));
+    let attribute = &GroupAttribute::parse("group").unwrap();
+    for (weight, expected) in [
+        (0.0, ["0", "200", "201"]),
+        (0.04, ["0", "201", "200"]),
+        (0.9, ["0", "201", "209"]),
+    ] {
+        let text = TextQuery::parse("refund", Some(weight)).unwrap();
+        let query = SearchQuery {
+            text: Some(&text),
+            grouping: Some(Grouping {
+                attribute,
+                size: 3,
+                is_fused: false,
+            }),
+            is_exact: true,
+            ..build_query(&vector, 1)
+        };
+        let hits = view.search(&query).unwrap();
+        let (ids, scores): (Vec<_>, Vec<_>) = hits.map(|hit| (hit.id, hit.score)).unzip();
+        assert_eq!(ids, expected, "weight {weight}");
+        let is_descending = scores.is_sorted_by(|left, right| left > right);
+        assert!(is_descending && scores[2] > 0.0, "{scores:?}");
+    }
+}
+
+#[test]
+fn a_hybrid_search_finds_the_best_row_among_many_that_tie_in_one_ranking() {
+    let text = TextQuery::parse("refund", Some(0.5)).unwrap();
+    // All rows have the same text, or all have the same vector.
+    for are_vectors_equal in [false, true] {
+        let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+        set_text_attributes(&mut fixture, &["body"]);
+        let rows = Vec::from_iter((0..200).map(|number| {
+            let extra_count = usize::from(are_vectors_equal) * (number as usize).abs_diff(100);
+            TestRow {
+                number,
+                vector: generate_vector(if are_vectors_equal { 100 } else { number }),
+                attributes: format!(r#"{{"body":"refund{}"}}"#, " late".repeat(extra_count)),
+            }
+        }));
+        fixture.load(&rows);
+        let query = SearchQuery {
+            text: Some(&text),
+            is_exact: true,
+            ..build_query(&rows[100].vector, 10)
+        };
+        let view = open_text_view(&fixture);
+        let hits = Vec::from_iter(view.search(&query).unwrap().map(|hit| (hit.id, hit.score)));
+        assert_eq!(hits[0], ("100", 1.0), "equal vectors: {are_vectors_equal}");
+        assert!(hits.iter().all(|hit| hit.1 > 0.5), "{hits:?}");
+    }
 }
