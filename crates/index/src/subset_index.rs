@@ -186,6 +186,10 @@ impl Reranker for Renumbered<'_, &mut dyn Reranker> {
         self.inner.get_distance_bound()
     }
 
+    fn is_allowed(&self, slot: Slot) -> bool {
+        self.inner.is_allowed(self.subset.get_table_slot(slot))
+    }
+
     fn is_cold(&self) -> bool {
         self.inner.is_cold()
     }

@@ -107,6 +107,11 @@ pub trait Reranker {
         true
     }
 
+    /// Returns whether the row in `slot` is visible and passes the filter, without scoring it.
+    fn is_allowed(&self, _slot: Slot) -> bool {
+        true
+    }
+
     /// Returns whether scoring a row is likely to need a disk read.
     fn is_cold(&self) -> bool {
         false

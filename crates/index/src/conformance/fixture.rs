@@ -93,6 +93,10 @@ impl Reranker for BestHits<'_> {
         self.hits.get(self.sample.k - 1).map_or(bound, |hit| hit.0)
     }
 
+    fn is_allowed(&self, slot: Slot) -> bool {
+        self.visible.contains(slot)
+    }
+
     fn is_hit(&self, slot: Slot) -> bool {
         self.hit_slots.contains(slot)
     }

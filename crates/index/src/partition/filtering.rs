@@ -1,4 +1,4 @@
-//! The steps of a search that has a [`SlotFilter`].
+//! The steps of a search that has a [`SlotFilter`](crate::slot_filter::SlotFilter).
 //!
 //! A test costs two cache misses, as much as scanning 20 entries. So lists are scanned without the
 //! filter, for as many more candidates as a sample of the nearest lists calls for, and only the best
@@ -8,7 +8,6 @@ use tidegate_store::Slot;
 
 use super::copies::COPY_SET_FLAG;
 use super::layer::{Entry, Layer};
-use crate::slot_filter::SlotFilter;
 
 /// The sample takes one in this many entries of a list.
 const SAMPLE_STEP: usize = 8;
@@ -44,11 +43,12 @@ pub(super) fn extract_copy_sets(slots: &mut Vec<Slot>) -> Vec<u32> {
         .collect()
 }
 
-/// Estimates the share of the entries of the first `lists` that pass `filter`. It is positive.
+/// Estimates the share of the entries of the first `lists` that `retain_slots` keeps. It is positive.
+/// `retain_slots` also gets the items of the sampled copy sets.
 pub(super) fn estimate_local_fraction(
     layer: &Layer,
     lists: &[u32],
-    filter: &dyn SlotFilter,
+    retain_slots: impl Fn(&mut Vec<Slot>, Vec<u32>),
 ) -> f32 {
     let (mut entries, mut slots) = (Vec::with_capacity(128), Vec::with_capacity(128));
     let (mut tested_count, mut pass_count) = (0, 0);
@@ -58,8 +58,8 @@ pub(super) fn estimate_local_fraction(
             let sample = layer.get_summary(list).iter_entries().step_by(SAMPLE_STEP);
             entries.extend(sample.map(|entry| entry.0));
         }
-        read_slots(layer, &entries, &mut slots);
-        filter.retain_slots(&mut slots);
+        let copy_sets = read_slots(layer, &entries, &mut slots);
+        retain_slots(&mut slots, copy_sets);
         tested_count += entries.len();
         pass_count += slots.len();
         if pass_count >= MIN_PASS_COUNT {

@@ -51,6 +51,12 @@ const ORTHOGONALITY_WEIGHT: f32 = 0.0625;
 /// The whole penalty for long vectors.
 const LONG_ORTHOGONALITY_WEIGHT: f32 = 3.0;
 
+/// A list with fewer primary rows cannot hold the hits of a search, so it is not kept for its isolation.
+const MIN_ISOLATED_ROW_COUNT: usize = 8;
+/// Among uniform rows, the squared distance between adjacent centroids is below this multiple of the
+/// mean squared residual, divided by the dimension.
+const UNIFORM_SEPARATION_FACTOR: f32 = 24.0;
+
 /// An entry to add.
 #[derive(Clone, Copy)]
 struct Placement {
@@ -139,6 +145,19 @@ impl Planner<'_> {
             }
         });
         plan
+    }
+
+    /// Leaves in `descent` the live lists near `list`, which has `centroid`.
+    fn find_neighbors(&self, level: usize, list: u32, centroid: &[f32], descent: &mut Descent) {
+        let (tree, beam) = (self.tree, [NEIGHBOR_BEAM, self.get_parent_count(level)]);
+        descent
+            .scanner
+            .set_query(tree, centroid, Scoring::SquaredDistance);
+        descent.start_for_level(tree, level, Some(tree.layers[level].get_band(list)));
+        Descent::find_lists(std::slice::from_mut(descent), tree, level, beam);
+        (descent.lists).retain_from(0, |neighbor| {
+            neighbor != list && self.live_lists.contains(neighbor)
+        });
     }
 
     /// Returns how many lists of the layer above are scanned to find lists in `level`.
@@ -402,6 +421,32 @@ impl<'a> Writer<'a> {
         overflow
     }
 
+    /// Returns whether the rows of `list` form a topic that no other list represents. They would each
+    /// move to another distant list, where searches would miss them.
+    pub fn is_isolated_list(&self, list: u32) -> bool {
+        let (layer, dimension) = (&self.tree.layers[0], self.tree.get_dimension());
+        let members = self.get_members(0, list);
+        let primary_members = (members.iter().zip(self.find_primary_members(0, &members)))
+            .filter_map(|(&(_, location), is_primary)| is_primary.then_some(location));
+        let squared_norms = Vec::from_iter(primary_members.map(|location| {
+            layer
+                .get_residual_norm(layer.locate_entry(location))
+                .powi(2)
+        }));
+        if squared_norms.len() < MIN_ISOLATED_ROW_COUNT {
+            return false;
+        }
+        let min_separation = squared_norms.iter().sum::<f32>() / squared_norms.len() as f32
+            * (1.0 + UNIFORM_SEPARATION_FACTOR / dimension as f32);
+        let (mut centroid, mut descent) = (vec![0.0; dimension], Descent::default());
+        layer.get_centroid(list).read(&mut centroid);
+        let planner = self.create_planner(0, &self.state.layers[0].live_lists);
+        planner.find_neighbors(0, list, &centroid, &mut descent);
+        (descent.lists.get_items().iter()).all(|&neighbor| {
+            layer.get_centroid(neighbor).compute_squared_l2(&centroid) > min_separation
+        })
+    }
+
     /// Moves into each of `lists` the nearby items that it suits better than their own lists.
     pub fn move_nearby_items(&mut self, level: usize, lists: &[u32]) {
         for plan in self.map_chunks(lists, 1, |lists| self.plan_arrivals(level, lists)) {
@@ -422,19 +467,7 @@ impl<'a> Writer<'a> {
             (vec![0.0; tree.get_dimension()], Candidates::default());
         for &list in lists {
             layer.get_centroid(list).read(&mut centroid);
-            descent
-                .scanner
-                .set_query(tree, &centroid, Scoring::SquaredDistance);
-            descent.start_for_level(tree, level, Some(layer.get_band(list)));
-            Descent::find_lists(
-                std::slice::from_mut(&mut descent),
-                tree,
-                level,
-                [NEIGHBOR_BEAM, planner.get_parent_count(level)],
-            );
-            descent.lists.retain_from(0, |neighbor| {
-                neighbor != list && state.live_lists.contains(neighbor)
-            });
+            planner.find_neighbors(level, list, &centroid, &mut descent);
             descent
                 .scanner
                 .set_query(tree, &centroid, Scoring::DistanceChange);

@@ -149,8 +149,17 @@ impl Writer<'_> {
     pub fn maintain_lists(&mut self) -> bool {
         let max_count = 8 * self.get_step_scale();
         for level in 0..LEVEL_COUNT {
-            let small_lists = self.state.layers[level].take_small_lists(max_count);
-            self.dissolve_lists(level, &small_lists);
+            // Lists that were dissolved together could not take each other's items, which would
+            // scatter all items of a topic over the lists of others.
+            for _ in 0..max_count.min(self.state.layers[level].small_lists.len()) {
+                match self.state.layers[level].take_small_lists(1)[..] {
+                    [list] if level == 0 && self.is_isolated_list(list) => {
+                        self.state.layers[level].accept_size(list);
+                    }
+                    [list] => self.dissolve_lists(level, &[list]),
+                    _ => {}
+                }
+            }
         }
         self.state
             .layers

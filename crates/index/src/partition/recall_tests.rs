@@ -7,6 +7,7 @@ use tidegate_store::Slot;
 use super::PartitionIndex;
 use crate::conformance::fixture::{Fixture, add_noise, generate_centers, scale_vector};
 use crate::conformance::{MemoryImage, list_slots};
+use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
 #[test]
@@ -135,4 +136,52 @@ fn recall_holds_after_the_hubs_are_removed() {
         recalls.iter().all(|&recall| recall >= 0.95),
         "recalls are {recalls:?}"
     );
+}
+
+#[test]
+fn the_first_round_finds_the_rest_of_a_topic_that_has_lost_most_of_its_rows() {
+    const TOPIC_COUNT: usize = 50;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let topics = generate_centers(rng, 64, TOPIC_COUNT);
+    let rows = topics.iter().cycle().take(1_000 * TOPIC_COUNT);
+    let rows = Vec::from_iter(rows.map(|topic| add_noise(rng, topic, 0.7)));
+    let mut fixture = Fixture::<PartitionIndex>::build(Metric::Cosine, rows);
+    for (topic, remaining_count) in [100, 100, 60, 30, 15].into_iter().enumerate() {
+        let slots = (remaining_count..1_000).map(|row| Slot::from_index(row * TOPIC_COUNT + topic));
+        fixture.remove(&Vec::from_iter(slots));
+        let queries = [(); 50].map(|()| add_noise(rng, &topics[topic], 0.7));
+        let recall = fixture.measure_recall_at_work(&queries, Some(1.0));
+        assert!(
+            recall >= 0.95,
+            "recall is {recall} with {remaining_count} rows"
+        );
+    }
+    fixture.assert_structure();
+}
+
+#[test]
+fn a_search_does_not_end_within_a_large_topic_that_its_filter_excludes() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let topics = generate_centers(rng, 64, 40);
+    // The rows of the other topics are nearer to the queries than their centroids suggest.
+    let mut rows = Vec::from_iter((0..12_000).map(|_| add_noise(rng, &topics[0], 1.5)));
+    let excluded_slots = list_slots(0..rows.len() as u32);
+    rows.extend((0..20_000).map(|row| add_noise(rng, &topics[1 + row % 39], 0.6)));
+    let queries = [(); 50].map(|()| add_noise(rng, &topics[0], 1.5));
+    let mut fixture = Fixture::<PartitionIndex>::build(Metric::L2, rows);
+    fixture.hide(&excluded_slots);
+    // The rule would end each search as soon as it has 10 hits.
+    for filter in [None, Some(&fixture.visible as &dyn SlotFilter)] {
+        let count_found_hits = |query: &Vec<f32>| {
+            let expected = &fixture.sort_slots_by_distance(query)[..10];
+            let hits = fixture.search(query, Some(1.0), filter);
+            hits.iter().filter(|hit| expected.contains(&hit.1)).count()
+        };
+        let recall = queries.iter().map(count_found_hits).sum::<usize>() as f64 / 500.0;
+        assert!(
+            recall >= 0.95,
+            "recall is {recall}, filter: {}",
+            filter.is_some()
+        );
+    }
 }

@@ -35,6 +35,12 @@ const REFERENCE_LIST_RATIO: f32 = 8.0;
 /// Its lists are within this range, per fourth root of the number of lists.
 const REFERENCE_LIST_FACTORS: [f32; 2] = [64.0, 1_024.0];
 
+/// A query lies in an *excluded region* if the rows of its first lists pass the filter this many times
+/// less often than others. Hits from those lists say nothing about the lists behind them.
+const EXCLUDED_REGION_RATIO: f32 = 4.0;
+/// Its search cannot end until it has met as many allowed rows as this many average lists have.
+const MIN_ALLOWED_LIST_COUNT: f32 = 64.0;
+
 /// The groups that are scanned for each list, and besides those.
 const GROUPS_PER_LIST: f32 = 0.35;
 const BASE_GROUP_COUNT: f32 = 14.0;
@@ -256,7 +262,8 @@ impl Search<'_> {
         }
         if let Some(filter) = query.allowed_slots {
             let lists = self.scratch.descent.lists.get_items();
-            self.hit_rank = query.k as f32 / estimate_local_fraction(layer, lists, filter);
+            self.hit_rank = query.k as f32
+                / estimate_local_fraction(layer, lists, |slots, _| filter.retain_slots(slots));
             if !self.reranker.accept_rank(self.hit_rank) {
                 return;
             }
@@ -268,7 +275,7 @@ impl Search<'_> {
         if tree.metric == Metric::Dot {
             self.scan_bands((FIRST_ROUND_LENGTH as f32 * self.strictness) as usize);
         }
-        let mut is_first_scan = true;
+        let (mut is_first_scan, mut missing_list_count) = (true, None);
         loop {
             while !self.scan_lists(std::mem::take(&mut is_first_scan)) {
                 self.hit_rank *= RETRY_GROWTH;
@@ -283,10 +290,46 @@ impl Search<'_> {
                 ..
             } = self.scratch;
             hit_ranks.finish_round(&descent.lists, row_scanner.get_summaries(), self.reranker);
-            let length = self.plan_round(rule, self.adapt_to_last_hit(distances));
+            let scanned_count = hit_ranks.get_list_count();
+            let missing_count = self.count_missing_lists(missing_list_count);
+            missing_list_count = Some(missing_count);
+            let length = match missing_count > 0.0 {
+                true => Some((scanned_count / 2).max(missing_count as usize)),
+                false => self.plan_round(rule, self.adapt_to_last_hit(distances)),
+            };
             if is_cancelled() || !length.is_some_and(|length| self.take_lists(length)) {
                 return;
             }
+        }
+    }
+
+    /// Returns how many of the [`MIN_ALLOWED_LIST_COUNT`] lists the search lacks after this round.
+    /// `previous_count` is the result for the previous one.
+    fn count_missing_lists(&self, previous_count: Option<f32>) -> f32 {
+        let (query, lists) = (self.query, self.scratch.descent.lists.get_items());
+        let estimate_relative_fraction = || {
+            let retain_slots = |slots: &mut Vec<Slot>, copy_sets: Vec<u32>| {
+                let get_owner = |item| self.tree.copy_sets.get_owner(item).map(Slot);
+                slots.extend(copy_sets.into_iter().filter_map(get_owner));
+                match query.allowed_slots {
+                    Some(filter) => filter.retain_slots(slots),
+                    None => slots.retain(|&slot| self.reranker.is_allowed(slot)),
+                }
+            };
+            estimate_local_fraction(&self.tree.layers[0], lists, retain_slots)
+                / query.match_fraction
+        };
+        // Without `allowed_slots`, `hit_rank` grows only if the rejected rows are nearer than the hits.
+        let can_be_excluded = query.allowed_slots.is_none() && query.match_fraction < 1.0
+            || self.hit_rank * query.match_fraction >= EXCLUDED_REGION_RATIO * query.k as f32;
+        match previous_count {
+            None if can_be_excluded
+                && estimate_relative_fraction() * EXCLUDED_REGION_RATIO < 1.0 =>
+            {
+                MIN_ALLOWED_LIST_COUNT
+            }
+            Some(count) if count > 0.0 => count - lists.len() as f32 * estimate_relative_fraction(),
+            _ => 0.0,
         }
     }
 

@@ -310,6 +310,12 @@ impl Reranker for TopHits<'_> {
         rank <= self.max_rank
     }
 
+    fn is_allowed(&self, slot: Slot) -> bool {
+        let Criteria { table, filter, .. } = self.criteria;
+        table.is_visible(slot)
+            && filter.is_none_or(|filter| yield_thread().is_ok() && is_match(table, slot, filter))
+    }
+
     fn is_cold(&self) -> bool {
         self.criteria.table.is_cold()
     }
