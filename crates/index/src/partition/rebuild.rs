@@ -161,6 +161,7 @@ impl Writer<'_> {
                 }
             }
         }
+        self.reclaim();
         self.state
             .layers
             .iter()
