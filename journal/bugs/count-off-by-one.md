@@ -1,13 +1,13 @@
 # Bug: one count was too high by one
 
-Status: open, not reproduced
+Status: not reproduced; the suspected causes are excluded
 
 An independent tester (a model) recorded about 10,600 counts under faults, on a build near d430aa46. One was 14,975 instead of 14,974. Its filter was
 `{"$not": {"group": {"$in": [14, 4, 7, 10]}}}`, and a log node of a sharded cluster answered it. That node had loaded an image of the attribute index
 and received a row difference 95 s earlier. The last write at or before the watermark deleted one row. The next write was sent only as the count ended.
 About 120,000 counts of a stress test were right, and no write of the record was unresolved.
 
-**Suspected.** A large count trusts a [column](../../crates/index/src/attribute/column.rs) for the rows that cannot fail the filter. A column would be wrong
+**Suspected.** A large count trusted a [column](../../crates/index/src/attribute/column.rs) for the rows that cannot fail the filter. A column would be wrong
 if one run held a slot twice, which a removal from the wrong run can cause. That needs rows that are inserted out of commit order.
 
 **Tried.** A build logged each removal from a run without that slot and each insertion out of order, and asserted that merged runs have distinct slots.
@@ -45,4 +45,13 @@ That is an unlikely coincidence, so an error in the record cannot be excluded, a
 **Assertions.** Every build aborts if a merge shows that a slot was removed from a run that lacks it, which is the suspected cause. Debug builds also assert that rows are inserted in order,
 and [compare every term and column byte with the rows](../../crates/index/src/attribute/verification.rs) whenever they load or save an index of up to 65,536 slots. A save follows each row difference.
 
-**Test.** `tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of that workload on a node. It has never failed.
+**A fifth examination**, by reading, covered the same code and the order of a lifetime's loads, and found no cause.
+
+**Change.** A count no longer uses columns. The index proposes a set of slots, and each is tested against its row at the watermark. So no stale, duplicate or wrong entry
+of an index can raise a count. Scoped text statistics use the same code. This does not show that the index caused the error. It excludes neither a count that is too low
+because the index lacks a row, nor an error in the row store's timestamps, nor one in the tester's record.
+
+**Cost.** A count of 750,000 of 1M rows took 288 ms of CPU in a test build, against 19 ms with a column in the earlier release build. Part of that is the build.
+
+**Tests.** `a_count_includes_no_stale_or_duplicate_index_entry` gives a row a second entry with a wrong value, and counted 8,193 of 8,192 rows before.
+`tests/known_bugs/fixed/count_off_by_one.py` repeats a small part of the workload on a node. It has never failed.
