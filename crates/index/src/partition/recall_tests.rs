@@ -162,11 +162,11 @@ fn the_first_round_finds_the_rest_of_a_topic_that_has_lost_most_of_its_rows() {
 #[test]
 fn a_search_does_not_end_within_a_large_topic_that_its_filter_excludes() {
     let rng = &mut StdRng::seed_from_u64(1);
-    let topics = generate_centers(rng, 64, 40);
-    // The rows of the other topics are nearer to the queries than their centroids suggest.
+    let topics = generate_centers(rng, 64, 100);
+    // The other topics are so small that some of their rows have a second entry in the first.
     let mut rows = Vec::from_iter((0..12_000).map(|_| add_noise(rng, &topics[0], 1.5)));
     let excluded_slots = list_slots(0..rows.len() as u32);
-    rows.extend((0..20_000).map(|row| add_noise(rng, &topics[1 + row % 39], 0.6)));
+    rows.extend((0..12_000).map(|row| add_noise(rng, &topics[1 + row % 99], 0.6)));
     let queries = [(); 50].map(|()| add_noise(rng, &topics[0], 1.5));
     let mut fixture = Fixture::<PartitionIndex>::build(Metric::L2, rows);
     fixture.hide(&excluded_slots);
