@@ -10,3 +10,6 @@ With a symbolic link, it moved only the link. It then wrote to the wrong volume,
 **Cost.** One more small file is written during the move.
 
 **Tests.** `linked_volumes_stay_in_use_and_are_purged` and `an_interrupted_move_is_finished_once` in `crates/node/src/quarantine.rs`. Mount points were checked with three processes, outside the tests.
+
+**Limit.** An independent tester of the operator's tools (a model) found that a node which then returns to 0.3.0 keeps such a quarantine, while `purge` succeeds.
+That release lists only the data directory. Copying the files there could fill a small system disk, so no fix was built, and the manual has a purge before the rollback.
