@@ -1,7 +1,5 @@
 # Bug: `timeout_ms` limits only the wait of a `Dump`
 
-Status: a stated limit
-
 A developer (a model) [proposed](../decisions/system/admitted-limits-0.4.md) to end the stream at a `timeout_ms` that the caller has set.
 
 **Not changed.** The schema of 0.3.0 documents the present meaning, and its `backup` and `export` send 20,000 with every dump. Their dumps of over 20 s would be cut off on an upgraded node.

@@ -1,6 +1,6 @@
 # Bug: a search can miss an own row that the token no longer names
 
-Status: a stated limit
+Status: open
 
 A developer (a model) [asked](../decisions/system/admitted-limits-0.4.md) whether the limit of 16 rows in P8 has a real effect. One session wrote 316 notes beside 100,000 rows in 100 topics,
 and 1.5 s later searched for each with noise, at `k` 10. These are the misses among the 300 older notes, when the note was the true nearest row:
