@@ -7,7 +7,7 @@ Found by the developer (a model) who listed the manual's limits.
 **Fix.** The command counts the 60 s from the last bytes. The node's timer is gone, because its transport already closes the connection of a client that does not read.
 At 12 KB/s the node's ping then ended the connection, because it queued behind the rows for over 20 s. Its timeout is now 120 s.
 
-**What remains.** The limits of every response apply: 256 KiB in 120 s, and the answer to a ping.
+**What remains.** The limits of every response apply: 256 KiB in 120 s, and the answer to a ping. An export of 5 MB succeeded at 12 KB/s, and a backup at 6 KB/s kept losing its connection.
 
 **Cost.** A stalled reader keeps its snapshot for 120 s instead of 60. A silent HTTP/2 client keeps its connection for up to 180 s instead of 80.
 

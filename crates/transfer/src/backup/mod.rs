@@ -23,12 +23,15 @@ use uuid::Uuid;
 
 use self::output::BackupOutput;
 pub(crate) use self::reader::{BackupInput, BackupReader};
-use self::sink::{PartialFile, Sink, Upload, VERSIONS_SUFFIX, append_suffix, create_sink};
+use self::sink::{
+    LostUpload, PartialFile, Sink, Upload, VERSIONS_SUFFIX, append_suffix, create_sink,
+};
 use self::versions::VersionList;
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::dump::{Dump, copy_messages};
 use crate::dump_message::DumpMessage;
 use crate::output::{Output, OutputReporter};
+use crate::progress::print_message;
 use crate::s3::S3Object;
 use crate::stream::{get_output_name, is_stream};
 
@@ -365,6 +368,16 @@ fn open_target(args: &BackupArgs) -> Result<(Target, Cluster)> {
 
 /// Saves all collections, or their changes since a base, at one watermark that covers every acknowledged write.
 pub fn run_backup(args: BackupArgs) -> Result<()> {
+    match write_backup(&args) {
+        Err(error) if args.resume && error.is::<LostUpload>() => {
+            print_message(format_args!("{LostUpload}; starting again"));
+            write_backup(&args)
+        }
+        result => result,
+    }
+}
+
+fn write_backup(args: &BackupArgs) -> Result<()> {
     let (start, name) = (Instant::now(), get_output_name(&args.target).display());
     let get_identity = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
     ensure!(
@@ -383,7 +396,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             reporter,
         },
         cluster,
-    ) = open_target(&args)?;
+    ) = open_target(args)?;
     let summary = earlier_state.as_ref().map(|earlier| earlier.summary);
     if let Some(earlier) = earlier_state {
         ensure!(

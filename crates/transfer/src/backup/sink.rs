@@ -167,11 +167,18 @@ impl Sink for PartialFile {
     }
 }
 
+/// The store no longer has the parts of an upload, whose state for `--resume` has been deleted.
+#[derive(Debug, thiserror::Error)]
+#[error("the upload has been aborted, or another backup has continued it")]
+pub(super) struct LostUpload;
+
 /// A multipart upload. Dropping it aborts the upload, unless a later command can continue that.
 pub(super) struct Upload {
     object: S3Object,
     id: String,
     part_ids: Vec<String>,
+    /// That of all parts, the pending ones included.
+    size_bytes: u64,
     pending_parts: VecDeque<JoinHandle<object_store::Result<PartId>>>,
     /// Present with `--resume`.
     state_path: Option<ObjectPath>,
@@ -211,6 +218,7 @@ impl Upload {
             object,
             id,
             part_ids,
+            size_bytes: state.as_ref().map_or(0, |state| state.summary.size_bytes),
             pending_parts: VecDeque::new(),
             state_path,
             is_retained: state.is_some(),
@@ -224,8 +232,41 @@ impl Upload {
                 .pending_parts
                 .pop_front()
                 .expect("the queue is not empty");
-            self.part_ids
-                .push(self.object.runtime.block_on(part)??.content_id);
+            let result = self.object.runtime.block_on(part)?;
+            let part = result.or_else(|error| self.handle_error(error))?;
+            self.part_ids.push(part.content_id);
+        }
+        Ok(())
+    }
+
+    /// Fails with [`LostUpload`] if `error` shows that no later command can continue the upload.
+    fn handle_error<T>(&mut self, error: object_store::Error) -> Result<T> {
+        // The library has no variant for that code.
+        match matches!(error, object_store::Error::NotFound { .. })
+            || error.to_string().contains("<Code>InvalidPart</Code>")
+        {
+            true => self.abandon_upload(),
+            false => Err(error.into()),
+        }
+    }
+
+    fn abandon_upload<T>(&mut self) -> Result<T> {
+        self.is_retained = false;
+        self.delete_state()?;
+        Err(LostUpload.into())
+    }
+
+    fn delete_state(&self) -> Result<()> {
+        if let Some(state_path) = &self.state_path {
+            let S3Object {
+                store,
+                path,
+                runtime,
+            } = &self.object;
+            let versions_path = ObjectPath::parse(format!("{path}{VERSIONS_SUFFIX}"))?;
+            for path in [state_path, &versions_path] {
+                ignore_absence(runtime.block_on(store.delete(path)))?;
+            }
         }
         Ok(())
     }
@@ -242,6 +283,7 @@ impl Sink for Upload {
 
     fn write_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<()> {
         self.wait_for_parts((MAX_PENDING_BYTES / chunk.len()).clamp(1, MAX_PENDING_PARTS) - 1)?;
+        self.size_bytes += chunk.len() as u64;
         let bytes = std::mem::replace(chunk, Vec::with_capacity(chunk.len() * 9 / 8));
         let (store, path) = (self.object.store.clone(), self.object.path.clone());
         let (id, index) = (self.id.clone(), self.count_parts());
@@ -275,15 +317,16 @@ impl Sink for Upload {
             path,
             runtime,
         } = &self.object;
-        runtime.block_on(store.complete_multipart(path, &self.id, parts))?;
+        let result = runtime.block_on(store.complete_multipart(path, &self.id, parts));
+        result.or_else(|error| self.handle_error(error))?;
         self.is_retained = true;
-        if let Some(state_path) = &self.state_path {
-            let versions_path = ObjectPath::parse(format!("{path}{VERSIONS_SUFFIX}"))?;
-            for path in [state_path, &versions_path] {
-                ignore_absence(runtime.block_on(store.delete(path)))?;
-            }
+        // Some stores accept the completion of an upload that another command has completed.
+        if self.state_path.is_some()
+            && self.object.fetch_metadata()?.map(|object| object.size) != Some(self.size_bytes)
+        {
+            return self.abandon_upload();
         }
-        Ok(())
+        self.delete_state()
     }
 }
 

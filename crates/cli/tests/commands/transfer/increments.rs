@@ -380,6 +380,47 @@ async fn check_killed_backup(directory: &Path, prefix: &str, environment: &[(&st
     assert!(read_state(&target).await == read_state(&source).await);
 }
 
+/// Kills a backup to S3, aborts or completes its upload, and repeats the backup with the old state.
+async fn check_lost_upload(directory: &Path, environment: &[(&str, &str); 3], is_aborted: bool) {
+    let source = start_large_source(directory).await;
+    let key = format!("backups/lost-{is_aborted}");
+    let create_transfer = |url: &str, arguments: &str| {
+        let mut command = create_command(&format!("{arguments} s3://{key} --url {url}"));
+        command.env_clear().envs(*environment);
+        command
+    };
+    let [key_id, secret, endpoint] = environment.map(|(_, value)| value);
+    let call_store = |arguments: &str, suffix: &str| {
+        let arguments = format!(
+            "-sf --noproxy * --aws-sigv4 aws:amz:us-east-1:s3 -u {key_id}:{secret} \
+             -H x-amz-content-sha256:UNSIGNED-PAYLOAD {arguments} {endpoint}/{key}{suffix}"
+        );
+        let mut curl = Command::new("curl");
+        curl.args(arguments.split(' ')).current_dir(directory);
+        curl.status().unwrap().success()
+    };
+    let proxy_url = start_stalling_proxy(&source.url);
+    let mut backup = Process::spawn(&mut create_transfer(&proxy_url, "backup --resume"));
+    wait_until(|| call_store("-o state", ".resume"));
+    backup.stop(Signal::KILL);
+    let mut backup = create_transfer(&source.url, "backup --resume --overwrite");
+    if is_aborted {
+        let state = fs::read(directory.join("state")).unwrap();
+        let state: serde_json::Value = serde_json::from_slice(&state).unwrap();
+        let query = format!("?uploadId={}", state["upload_id"].as_str().unwrap());
+        assert!(call_store("-X DELETE", &query));
+    } else {
+        assert!(call_store("-o versions", ".resume-versions"));
+        expect_success(&mut backup);
+        assert!(call_store("-T state", ".resume") && call_store("-T versions", ".resume-versions"));
+    }
+    change_large_rows(&connect(&source.url, Default::default()).await).await;
+    expect_success(&mut backup);
+    let target = Server::start(directory);
+    expect_success(&mut create_transfer(&target.url, "restore"));
+    assert!(read_state(&target).await == read_state(&source).await);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_killed_backup_to_a_file_continues() {
     check_killed_backup(tempfile::tempdir().unwrap().path(), "./", &[]).await;
@@ -420,6 +461,9 @@ async fn a_killed_backup_to_s3_continues() {
         ("AWS_ENDPOINT_URL", &endpoint),
     ];
     check_killed_backup(directory.path(), "s3://backups/daily/", &environment).await;
+    for is_aborted in [true, false] {
+        check_lost_upload(directory.path(), &environment, is_aborted).await;
+    }
     // A graceful shutdown takes 10 s.
     weed.stop(Signal::KILL);
 }
