@@ -115,10 +115,25 @@ impl Session {
     }
 
     /// Sends any write. [`Client::write`] describes the errors.
-    pub async fn write<O: WriteOperation>(&self, mut request: O) -> Result<WriteResponse> {
+    pub async fn write<O: WriteOperation>(&self, request: O) -> Result<WriteResponse> {
+        self.send_write(request, |request| self.client.write(request, &self.route))
+            .await
+    }
+
+    /// Like [`Self::write`], through [`Client::write_bulk`].
+    pub async fn write_bulk<O: WriteOperation>(&self, request: O) -> Result<WriteResponse> {
+        self.send_write(request, |request| self.client.write_bulk(request))
+            .await
+    }
+
+    async fn send_write<O: WriteOperation, F: Future<Output = Result<WriteResponse>>>(
+        &self,
+        mut request: O,
+        send: impl FnOnce(O) -> F,
+    ) -> Result<WriteResponse> {
         request.merge_tokens()?;
         let sent = self.attach_token(&mut request.get_options_mut().token)?;
-        let result = self.client.write(request, &self.route).await;
+        let result = send(request).await;
         let response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
         let merged = self.token.merge_response(&response.token, sent.as_ref());
         merged.map_err(|error| {

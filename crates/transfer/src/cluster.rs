@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Route};
+use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Session};
 use tidegate_core::{CollectionSettings, ErrorCode, VectorType};
 use tidegate_proto::{
     Collection, Consistency, GetRequest, ListCollectionsRequest, ReadOperation, ReadOptions, Row,
@@ -43,6 +43,8 @@ pub(crate) struct ClusterArgs {
 
 pub(crate) struct Cluster {
     pub client: Client,
+    /// Its token fails the command if a forced recovery has lost one of its writes.
+    pub session: Session,
     pub urls: Vec<String>,
     pub connection_options: ConnectionOptions,
     pub runtime: Runtime,
@@ -58,6 +60,7 @@ impl Cluster {
         let client = runtime.block_on(connect_to_cluster(&args.url, &args.credentials))?;
         Ok(Self {
             connection_options: client.get_connection_options().clone(),
+            session: client.create_session(),
             client,
             urls: args.url.clone(),
             runtime,
@@ -107,7 +110,7 @@ impl Cluster {
     }
 
     pub fn read<R: ReadOperation>(&self, request: R) -> Result<R::Response> {
-        let response = read_with_retries(&self.client, request);
+        let response = read_with_retries(&self.session, request);
         Ok(self.run_until_interrupt(response)??)
     }
 
@@ -116,7 +119,16 @@ impl Cluster {
         request: impl WriteOperation + Clone,
     ) -> tidegate_core::Result<WriteResponse> {
         self.runtime
-            .block_on(write_with_retries(self.client.clone(), request))
+            .block_on(write_with_retries(self.session.clone(), request))
+    }
+
+    /// Sends a write that does not depend on the command's earlier ones, such as its cleanup.
+    pub fn write_without_token(
+        &self,
+        request: impl WriteOperation + Clone,
+    ) -> tidegate_core::Result<WriteResponse> {
+        self.runtime
+            .block_on(write_with_retries(self.client.create_session(), request))
     }
 }
 
@@ -137,16 +149,16 @@ pub(crate) fn parse_settings(collection: &Collection) -> Result<CollectionSettin
 }
 
 pub(crate) async fn read_with_retries<R: ReadOperation>(
-    client: &Client,
+    session: &Session,
     request: R,
 ) -> tidegate_core::Result<R::Response> {
-    retry_until_timeout(move || client.read(request.clone(), &Route::Any)).await
+    retry_until_timeout(move || session.read(request.clone())).await
 }
 
 /// Returns the rows of `collection` with `ids`, as of every acknowledged write. `include_content`
 /// selects their vectors and attributes, whose records may be damaged.
 pub(crate) async fn fetch_rows(
-    client: &Client,
+    session: &Session,
     collection: &str,
     ids: &[String],
     include_content: bool,
@@ -161,19 +173,19 @@ pub(crate) async fn fetch_rows(
             options: Some(create_strong_read_options()),
             ..GetRequest::default()
         };
-        rows.extend(read_with_retries(client, request).await?.rows);
+        rows.extend(read_with_retries(session, request).await?.rows);
     }
     Ok(rows)
 }
 
 /// All attempts that may apply share one `request_id`, so a late copy cannot overwrite a later batch.
 pub(crate) async fn write_with_retries(
-    client: Client,
+    session: Session,
     request: impl WriteOperation + Clone,
 ) -> tidegate_core::Result<WriteResponse> {
     let send = move |request| {
-        let client = client.clone();
-        async move { client.write_bulk(request).await }
+        let session = session.clone();
+        async move { session.write_bulk(request).await }
     };
     send_write_with_retries(request, send).await
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
-use tidegate_client::Client;
+use tidegate_client::Session;
 use tidegate_core::validation::quote;
 use tidegate_core::{ErrorCode, VectorType};
 use tidegate_proto::{Condition, ScanRequest, Upsert, WriteRequest};
@@ -48,7 +48,7 @@ impl IdConflict {
 /// Returns the ids of those `rows` that `collection` already has, so that an interrupted import can
 /// be repeated. A different row with such an id gives an [`IdConflict`].
 pub(crate) async fn find_stored_ids(
-    client: &Client,
+    session: &Session,
     collection: &str,
     vector_type: VectorType,
     rows: Vec<&Upsert>,
@@ -56,7 +56,7 @@ pub(crate) async fn find_stored_ids(
     let mut stored_ids = HashSet::new();
     for rows in rows.chunks(IDS_PER_REQUEST) {
         let ids = Vec::from_iter(rows.iter().map(|row| row.id.clone()));
-        let stored_rows = fetch_rows(client, collection, &ids, true).await?;
+        let stored_rows = fetch_rows(session, collection, &ids, true).await?;
         let rows: HashMap<_, _> = rows.iter().map(|row| (&row.id, row)).collect();
         for row in stored_rows {
             let is_equal = rows.get(&row.id).is_some_and(|input| {
@@ -79,7 +79,7 @@ pub(crate) async fn find_stored_ids(
 
 /// Writes the upserts of `request` without replacing a row. See [`find_stored_ids`].
 pub(crate) async fn insert_rows(
-    client: Client,
+    session: Session,
     vector_type: VectorType,
     mut request: WriteRequest,
 ) -> Result<()> {
@@ -90,12 +90,12 @@ pub(crate) async fn insert_rows(
             commit_timestamp: 0,
         };
         request.conditions = request.upserts.iter().map(require_absence).collect();
-        let error = match write_with_retries(client.clone(), request.clone()).await {
+        let error = match write_with_retries(session.clone(), request.clone()).await {
             Err(error) if error.code == ErrorCode::FailedPrecondition => error,
             result => return Ok(result.map(drop)?),
         };
         let rows = request.upserts.iter().collect();
-        let stored_ids = find_stored_ids(&client, &request.collection, vector_type, rows).await?;
+        let stored_ids = find_stored_ids(&session, &request.collection, vector_type, rows).await?;
         if stored_ids.is_empty() {
             return Err(error.into());
         }

@@ -85,7 +85,7 @@ impl Importer<'_> {
                 let name = self.args.collection.as_deref().unwrap_or_default();
                 let valid_rows = rows.iter().flat_map(|(_, row)| row).collect();
                 stored_ids = cluster.run_until_interrupt(find_stored_ids(
-                    &cluster.client,
+                    &cluster.session,
                     name,
                     self.validator.vector_type,
                     valid_rows,

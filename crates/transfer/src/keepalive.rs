@@ -40,7 +40,7 @@ impl<'a> Keepalive<'a> {
             return Ok(());
         }
         if self.row_count == 0 {
-            self.cluster.write(CreateCollectionRequest {
+            self.cluster.write_without_token(CreateCollectionRequest {
                 collection: self.staging_name.clone(),
                 dimension: 1,
                 metric: Metric::L2.to_string(),
@@ -48,7 +48,7 @@ impl<'a> Keepalive<'a> {
             })?;
         }
         self.row_count += 1;
-        self.cluster.write(WriteRequest {
+        self.cluster.write_without_token(WriteRequest {
             collection: self.staging_name.clone(),
             upserts: vec![Upsert {
                 id: self.row_count.to_string(),
@@ -66,7 +66,7 @@ impl Drop for Keepalive<'_> {
     fn drop(&mut self) {
         if self.row_count > 0 {
             // After a failure, the leader deletes the collection as abandoned.
-            let _ = self.cluster.write(DeleteCollectionRequest {
+            let _ = self.cluster.write_without_token(DeleteCollectionRequest {
                 collection: self.staging_name.clone(),
                 options: None,
             });

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, bail};
-use tidegate_client::Client;
+use tidegate_client::Session;
 use tidegate_core::ErrorCode;
 use tidegate_core::validation::quote;
 use tidegate_proto::{Condition, Upsert, WriteRequest};
@@ -19,12 +19,12 @@ use crate::pending_writes::is_unknown_outcome;
 const MAX_UNEXPLAINED_REFUSALS: usize = 8;
 
 /// Returns the conditions that hold until a row of `request` changes.
-async fn fetch_conditions(client: &Client, request: &WriteRequest) -> Result<Vec<Condition>> {
+async fn fetch_conditions(session: &Session, request: &WriteRequest) -> Result<Vec<Condition>> {
     let ids = Vec::from_iter(request.upserts.iter().map(|row| row.id.clone()));
-    let rows = match fetch_rows(client, &request.collection, &ids, false).await {
+    let rows = match fetch_rows(session, &request.collection, &ids, false).await {
         // Below cluster version 4, a response cannot leave out the attributes.
         Err(error) if error.code == ErrorCode::FailedPrecondition => {
-            fetch_rows(client, &request.collection, &ids, true).await?
+            fetch_rows(session, &request.collection, &ids, true).await?
         }
         rows => rows?,
     };
@@ -41,10 +41,10 @@ async fn fetch_conditions(client: &Client, request: &WriteRequest) -> Result<Vec
 }
 
 /// Writes the upserts of `request`, whose ids are distinct, over whatever rows are stored.
-pub(crate) async fn overwrite_rows(client: &Client, mut request: WriteRequest) -> Result<()> {
+pub(crate) async fn overwrite_rows(session: &Session, mut request: WriteRequest) -> Result<()> {
     let (deadline, mut unexplained_count) = (Instant::now() + RETRY_TIMEOUT, 0);
     loop {
-        let conditions = fetch_conditions(client, &request).await?;
+        let conditions = fetch_conditions(session, &request).await?;
         let is_unchanged = conditions == request.conditions;
         unexplained_count = if is_unchanged {
             unexplained_count + 1
@@ -52,7 +52,7 @@ pub(crate) async fn overwrite_rows(client: &Client, mut request: WriteRequest) -
             0
         };
         request.conditions = conditions;
-        let error = match write_with_retries(client.clone(), request.clone()).await {
+        let error = match write_with_retries(session.clone(), request.clone()).await {
             Err(error) if error.code == ErrorCode::FailedPrecondition => error,
             result => return Ok(result.map(drop)?),
         };
@@ -63,7 +63,7 @@ pub(crate) async fn overwrite_rows(client: &Client, mut request: WriteRequest) -
                 ..WriteRequest::default()
             };
             // Both halves end before an error is returned, so that neither commits afterwards.
-            let writes = [request, second_half].map(|half| overwrite_rows(client, half));
+            let writes = [request, second_half].map(|half| overwrite_rows(session, half));
             let results = Box::pin(futures::future::join_all(writes)).await;
             let errors = results.into_iter().filter_map(Result::err);
             return errors.max_by_key(is_unknown_outcome).map_or(Ok(()), Err);

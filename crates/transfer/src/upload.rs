@@ -138,18 +138,18 @@ impl<'a> Uploader<'a> {
             upserts,
             ..WriteRequest::default()
         };
-        let (client, insert_only_type) = (self.cluster.client.clone(), self.insert_only_type);
+        let (session, insert_only_type) = (self.cluster.session.clone(), self.insert_only_type);
         let response = self
             .pending_writes
             .spawn_write(&self.cluster.runtime, async move {
                 let start = Instant::now();
                 match insert_only_type {
-                    Some(vector_type) => insert_rows(client, vector_type, request).await?,
+                    Some(vector_type) => insert_rows(session, vector_type, request).await?,
                     // Only one process ever writes to a staging collection.
                     None if is_staging_name(&request.collection) => {
-                        write_with_retries(client, request).await?;
+                        write_with_retries(session, request).await?;
                     }
-                    None => overwrite_rows(&client, request).await?,
+                    None => overwrite_rows(&session, request).await?,
                 }
                 Ok(start.elapsed())
             });

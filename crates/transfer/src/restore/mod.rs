@@ -416,7 +416,7 @@ fn wait_for_index(
     };
     loop {
         keepalive.send_if_due()?;
-        match cluster.run_until_interrupt(read_with_retries(&cluster.client, request.clone()))? {
+        match cluster.run_until_interrupt(read_with_retries(&cluster.session, request.clone()))? {
             Err(error) if error.code == ErrorCode::NotReady => {
                 print_message(format_args!(
                     "waiting for the index of {}: {error}",
@@ -456,7 +456,7 @@ fn commit_collections(
 /// Stops at the first failure: the cluster deletes abandoned staging collections itself.
 fn delete_staging_collections(cluster: &Cluster, staged: &StagedCollections) {
     for collection in staged.values() {
-        let result = cluster.write(DeleteCollectionRequest {
+        let result = cluster.write_without_token(DeleteCollectionRequest {
             collection: collection.staging_name.clone(),
             options: None,
         });

@@ -287,3 +287,56 @@ fn row_keeps_its_condition_after_many_conflicts() {
     assert!(imports.lock().unwrap().is_empty(), "a delayed copy applied");
     assert_eq!(server.export_lines("notes"), [format_line(5, 105)].into());
 }
+
+#[test]
+fn import_fails_if_a_forced_recovery_has_lost_one_of_its_batches() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut server, hook) = start_proxied_server(directory.path());
+    let entry = fs::read_dir(directory.path()).unwrap().next().unwrap();
+    let data_name = entry.unwrap().file_name().into_string().unwrap();
+    let address = data_name.replace("data-", "127.0.0.1:");
+    let restart_node = |server: &mut Server<'_>, script: &str| {
+        server._process.stop(Signal::TERM);
+        let mut shell = Command::new("sh");
+        expect_success(
+            shell
+                .args(["-c", script, &data_name])
+                .current_dir(&directory),
+        );
+        let mut serve = create_command(&format!("serve --listen {address} --data-dir {data_name}"));
+        serve.env("TIDEGATE_ADVERTISE_URL", &server.url);
+        server._process = Process::spawn(serve.current_dir(&directory));
+        wait_until_ready(&server.url);
+    };
+    fs::write(directory.path().join("rows.jsonl"), format_line(0, 1)).unwrap();
+    server.run("import rows.jsonl --collection notes");
+    restart_node(&mut server, "cp -a $0 copy");
+
+    // The second batch has the id 0 too, so it reads its rows only after the first has committed.
+    let lines = Vec::from_iter(
+        (0..200)
+            .chain([0, 987_654_321])
+            .map(|id| format_line(id, 7)),
+    );
+    fs::write(directory.path().join("rows.jsonl"), lines.join("\n")).unwrap();
+    let (arrival, release) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::<()>::new()));
+    let (hook_arrival, hook_release) = (Arc::clone(&arrival), Arc::clone(&release));
+    hook.get_or_init(|| {
+        Box::new(move |bytes| {
+            if contains_bytes(bytes, b"987654321") {
+                hook_arrival.get_or_init(|| ());
+                hook_release.wait();
+            }
+        })
+    });
+    let mut import = server.create_command("import rows.jsonl --collection notes");
+    let import = std::thread::spawn(move || expect_failure(&mut import, "INVALID_TOKEN"));
+    wait_until(|| arrival.get().is_some());
+    restart_node(
+        &mut server,
+        "rm -r $0 && mv copy $0 && touch $0/log/accept-data-loss",
+    );
+    release.set(()).unwrap();
+    import.join().unwrap();
+    assert_eq!(server.export_lines("notes"), [format_line(0, 1)].into());
+}
