@@ -162,6 +162,13 @@ async fn collect_commands(context: &Context, interval: Duration, is_leader: bool
     }
 }
 
+/// Returns how long a request on the forwarding connection may take to reach `leader` without a fault.
+pub(crate) fn estimate_transit_time(context: &Context, leader: ReplicaId) -> Duration {
+    let round_trip = context.health.find_min_round_trip(leader);
+    round_trip.unwrap_or_default()
+        + BULK_BYTE_TIME * context.queue.get_bulk_in_flight_bytes() as u32
+}
+
 async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pending>) {
     let sent_at = read_boot_time();
     let is_leader = leader == context.get_replica();
@@ -202,9 +209,7 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
             outcome => outcome,
         }
     } else if let Some(connection) = connect_to_leader(context, leader, &items).await {
-        let round_trip = context.health.find_min_round_trip(leader);
-        let transit_time = round_trip.unwrap_or_default()
-            + BULK_BYTE_TIME * context.queue.get_bulk_in_flight_bytes() as u32;
+        let transit_time = estimate_transit_time(context, leader);
         let positions = list_positions(context, &items, sent_at, transit_time);
         let request = if positions.is_empty() || !connection.supports_version(ClusterVersion::V4) {
             Request::Forward(batch)

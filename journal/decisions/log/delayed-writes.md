@@ -12,7 +12,7 @@ Plain HTTP callers set no `request_id`, and retry on another node after a timeou
 2. A task notes every 50 ms that the node runs. After a gap of 200 ms it first drains the accept queue and each I/O thread.
    A request that is read until then gets the position of the gap's start. The loading of the rows is such a gap too.
 3. Each node moves the position forward by the write's ordinary waits, and by the expected transit time. It stops at
-   a stall, or at an outage: 300 ms without contact with a leader or, on a leader, with a quorum. So backpressure, a slow disk and a long preparation are no delay.
+   a stall, or at an outage: 300 ms without contact with a leader or, on a leader, with a quorum, or [an unanswered probe](../../bugs/blocked-forwarding-restores-row.md) of the forwarding connection. So backpressure, a slow disk and a long preparation are no delay.
 4. Each replica keeps the times of its last 32,768 entries, and hashes of their last 524,288 rows. An entry of another leader has the time of its receipt.
    The leader refuses the write if one of its rows changed over 200 ms after the position, or if it cannot tell.
    [Commands that it has yet to apply](../../bugs/delayed-write-passes-unapplied-delete.md) count too.

@@ -35,6 +35,8 @@ struct ClockState {
     stalls: GapHistory,
     /// Its events are the node's contacts with a leader or, on a leader, with a quorum.
     outages: GapHistory,
+    /// Its events are the start and the end of each probe of the forwarding connection.
+    forwarding_outages: GapHistory,
 }
 
 /// The periods in which a recurring event was overdue.
@@ -142,6 +144,18 @@ impl ArrivalClock {
         outages.record_event(time, interval + MIN_STALL_DURATION);
     }
 
+    /// Records that a probe of the forwarding connection starts `now`, and should take `duration`.
+    pub(super) fn record_probe_start(&self, now: Duration, duration: Duration) {
+        let outages = &mut self.0.lock().forwarding_outages;
+        outages.record_event(now, duration + MIN_STALL_DURATION);
+    }
+
+    pub(super) fn record_probe_end(&self, now: Duration) {
+        let outages = &mut self.0.lock().forwarding_outages;
+        outages.record_event(now, Duration::ZERO);
+        outages.expected = None;
+    }
+
     /// Returns the start of the first stall that had not ended at `since`.
     pub fn find_stall_start(&self, since: Duration, now: Duration) -> Option<Duration> {
         self.0.lock().stalls.find_start(since, now)
@@ -196,7 +210,7 @@ impl ArrivalClock {
             };
         }
         if !position.is_fault_start {
-            let fault_start = [&state.stalls, &state.outages]
+            let fault_start = [&state.stalls, &state.outages, &state.forwarding_outages]
                 .into_iter()
                 .filter_map(|history| history.find_start(waiting_since, now))
                 .min();
@@ -284,6 +298,18 @@ mod tests {
         assert_eq!(compute_position_ms(&clock, 100, 9_000), 2_000);
         assert_eq!(compute_position_ms(&clock, 2_500, 9_000), 2_500);
         assert_eq!(compute_position_ms(&clock, 3_100, 9_000), 9_007);
+    }
+
+    #[test]
+    fn only_an_overdue_probe_of_the_forwarding_connection_counts_as_a_delay() {
+        let clock = create_clock(&[(0, 9_000)]);
+        for (start_ms, end_ms) in [(1_000, 1_299), (3_000, 3_300), (5_000, 5_001)] {
+            clock.record_probe_start(Duration::from_millis(start_ms), Duration::from_millis(100));
+            clock.record_probe_end(Duration::from_millis(end_ms));
+        }
+        assert_eq!(compute_position_ms(&clock, 100, 9_000), 3_000);
+        assert_eq!(compute_position_ms(&clock, 3_100, 9_000), 3_100);
+        assert_eq!(compute_position_ms(&clock, 3_400, 9_000), 9_007);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! Its caller may have retried it on another node, and then deleted its row. Such a write therefore
 //! carries the [`LogTime`] of its arrival, and the leader refuses it if the log changed one of
 //! its rows well after that position. Only faults count as a delay: the start or a stall of a node, an outage in
-//! which it has no contact with a leader, and slow transit.
+//! which it has no contact with a leader or cannot forward to it, and slow transit.
 //!
 //! All times are on boot clocks, which cannot jump. Where the leader knows only a bound, it takes the
 //! earliest position of the write and the latest time of the change.
@@ -34,6 +34,7 @@ use crate::consensus::{Consensus, HEARTBEAT_INTERVAL};
 use crate::context::Context;
 use crate::health::get_sustained_health;
 use crate::host::{get_simulator, read_boot_time, sleep_until_next_period};
+use crate::proposer::{FORWARD_TIMEOUT, estimate_transit_time};
 use crate::transport::{Lane, Request, Response};
 
 /// A change within this time after a write's position is concurrent with it.
@@ -148,6 +149,10 @@ impl Arrival {
 
 /// Relates this node's clock to the leader's.
 pub(crate) async fn renew_position(context: &Arc<Context>, leader: ReplicaId, timeout: Duration) {
+    fetch_position(context, leader, Lane::Control, timeout).await;
+}
+
+async fn fetch_position(context: &Arc<Context>, leader: ReplicaId, lane: Lane, timeout: Duration) {
     let is_supported = leader == context.get_replica()
         || context.required_version.get() >= ClusterVersion::V4
         || context
@@ -158,7 +163,7 @@ pub(crate) async fn renew_position(context: &Arc<Context>, leader: ReplicaId, ti
     let sent_at = read_boot_time();
     if is_supported
         && let Ok(Response::Position(position)) = context
-            .call_leader(Lane::Control, Request::FetchPosition, timeout)
+            .call_leader(lane, Request::FetchPosition, timeout)
             .await
     {
         context
@@ -167,8 +172,42 @@ pub(crate) async fn renew_position(context: &Arc<Context>, leader: ReplicaId, ti
     }
 }
 
-/// Records this node's contacts with a leader or, as the leader, with a quorum. It never returns.
-pub(crate) async fn monitor_outages(context: &Context, consensus: &Consensus) {
+/// Records the outages of this node. It never returns.
+pub(crate) async fn monitor_outages(context: &Arc<Context>, consensus: &Consensus) {
+    tokio::join!(
+        monitor_contacts(context, consensus),
+        monitor_forwarding(context)
+    );
+}
+
+/// Probes the forwarding connection while commands wait for it. The leader answers a probe at once,
+/// which tells backpressure from a blocked connection. Its heartbeats arrive on another one.
+async fn monitor_forwarding(context: &Arc<Context>) {
+    /// Also ends a probe that a restart of Raft cancels.
+    struct ProbeGuard<'a>(&'a ArrivalClock);
+
+    impl Drop for ProbeGuard<'_> {
+        fn drop(&mut self) {
+            self.0.record_probe_end(read_boot_time());
+        }
+    }
+
+    loop {
+        sleep_until_next_period(ArrivalClock::POLL_INTERVAL).await;
+        let leader = context.view.borrow().leader;
+        if let Some(leader) = leader.filter(|&leader| leader != context.get_replica())
+            && context.queue.get_size() > 0
+        {
+            let duration = 2 * estimate_transit_time(context, leader);
+            (context.arrival_clock).record_probe_start(read_boot_time(), duration);
+            let _guard = ProbeGuard(&context.arrival_clock);
+            fetch_position(context, leader, Lane::Forwarding, FORWARD_TIMEOUT).await;
+        }
+    }
+}
+
+/// Records this node's contacts with a leader or, as the leader, with a quorum.
+async fn monitor_contacts(context: &Context, consensus: &Consensus) {
     let metrics = consensus.raft.metrics();
     loop {
         let silence = {

@@ -1,4 +1,4 @@
-//! Delayed writes without a `request_id`, against changes that the leader has yet to apply.
+//! Delayed writes without a `request_id` are refused if another write has overtaken them.
 
 use std::time::{Duration, Instant};
 
@@ -6,6 +6,9 @@ use bytes::Bytes;
 use tidegate_core::{Command, ErrorCode};
 use tidegate_log::host::read_boot_time;
 use tidegate_log::{Arrival, CommandBatchBuilder, LogFaults, LogTime, MIN_STALL_DURATION};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::harness::*;
 
@@ -92,4 +95,72 @@ async fn a_delayed_write_conflicts_with_an_uncommitted_entry() {
     delete.await.unwrap();
     assert!(upsert.await.unwrap_err().is_overtaken_write());
     assert!(!cluster.nodes[0].has_row("row"));
+}
+
+/// Relays connections to `address`, and holds their requests while `is_blocked` is true.
+async fn run_proxy(listener: TcpListener, address: String, is_blocked: watch::Sender<bool>) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let mut server = TcpStream::connect(&address).await.unwrap();
+        let mut is_blocked = is_blocked.subscribe();
+        tokio::spawn(async move {
+            client.set_nodelay(true)?;
+            server.set_nodelay(true)?;
+            let ((mut requests, mut client), (mut responses, mut server)) =
+                (client.split(), server.split());
+            let relay_requests = async {
+                let mut buffer = [0; 4096];
+                while let length @ 1.. = requests.read(&mut buffer).await? {
+                    drop(is_blocked.wait_for(|is_blocked| !is_blocked).await);
+                    server.write_all(&buffer[..length]).await?;
+                }
+                Ok(0)
+            };
+            tokio::select! {
+                result = relay_requests => result,
+                result = tokio::io::copy(&mut responses, &mut client) => result,
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row() {
+    let mut cluster = Cluster::create(3, |_| {}).await;
+    let is_blocked: [watch::Sender<bool>; 3] = Default::default();
+    for (node, is_blocked) in cluster.nodes.iter_mut().zip(&is_blocked) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = node.get_url().replace("http://", "");
+        node.config.member.url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(run_proxy(listener, address, is_blocked.clone()));
+    }
+    let urls = cluster.list_urls();
+    for node in &mut cluster.nodes {
+        node.config.seed_urls = urls.clone();
+        node.start();
+    }
+    let founder = &cluster.nodes[0];
+    founder.get_log().found_cluster(urls).await.unwrap();
+    founder.commit(encode_create_collection()).await;
+    cluster.wait_until_converged().await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, follower] = [0, 1].map(|index| &cluster.nodes[order[index]]);
+    follower.upsert("other").await;
+
+    // The leader's heartbeats still arrive, on the connections that it has opened.
+    is_blocked[order[0]].send_replace(true);
+    let (log, deadline) = (follower.get_log(), Instant::now() + TIMEOUT);
+    // These take all permits for batches in flight.
+    for _ in 0..20 {
+        tokio::spawn(log.submit(encode_upsert("other"), deadline));
+        tokio::time::sleep(Duration::from_millis(12)).await;
+    }
+    let arrival = log.get_arrival_clock().create_arrival(read_boot_time());
+    let upsert = log.submit_write(encode_upsert("row"), Some(arrival), deadline);
+    tokio::time::sleep(3 * MIN_STALL_DURATION).await;
+    leader.commit(encode_delete("row")).await;
+    is_blocked[order[0]].send_replace(false);
+    let result = upsert.await;
+    leader.upsert("other").await;
+    cluster.wait_until_converged().await;
+    assert!(!leader.has_row("row"), "{result:?}");
 }
