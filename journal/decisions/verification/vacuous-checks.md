@@ -42,7 +42,7 @@ A setup error already failed an expected failure, unless `taskset` or `unshare` 
 | A write with a token from the future | The test asserts that it commits at the present timestamp. The manual said `NOT_READY`, which holds for reads, and was corrected. |
 | Queued updates enter the log once | The log must also grow by half of the requests' size. |
 | A leader that shuts down keeps its writes | A refused write must be absent. A new test with a sole voter requires the commit. |
-| A timeout counts as a refusal | Eight checks now require `UNAVAILABLE`. Six in `growth.rs` and `lost_logs.rs` do not yet. The others mean only "not acknowledged". The expected failure first requires its cause. |
+| A timeout counts as a refusal | Fourteen checks now require `UNAVAILABLE`. A refilling founder first has to lose its leader, because until then it rightly forwards a write and reports `OUTCOME_UNKNOWN`. The others mean only "not acknowledged". The expected failure first requires its cause. |
 | The stream's model skips a search without a view | Some search must be checked, as some view already had to be. |
 | Scripts in `timing_dependent` accept every outcome | They accept a pass and their bug, by design, but no panic and no setup error. |
 | The restart with 500,000 rows never runs | Left. The same check runs with 50,000. |

@@ -46,9 +46,10 @@ async fn interrupt_refill_of_founder() -> Cluster {
 async fn a_refilling_founder_does_not_elect_itself() {
     let cluster = interrupt_refill_of_founder().await;
     let founder = &cluster.nodes[0];
-    for _ in 0..2 {
-        assert!(founder.try_upsert("alone").await.is_err());
-    }
+    // The founder may still forward this write to its unreachable leader.
+    assert!(founder.try_upsert("alone").await.is_err());
+    wait_until("no leader", || founder.get_log().get_leader().is_none()).await;
+    founder.assert_upsert_is_refused("alone").await;
     founder.block_peers([]);
     cluster.wait_until_converged().await;
     assert!(founder.has_row("late"));
@@ -64,7 +65,7 @@ async fn a_founder_that_reboots_during_its_refill_does_not_elect_itself() {
         founder.erase_flush_record();
         founder.config.seed_urls = seed_urls;
         founder.start();
-        assert!(founder.try_upsert("alone").await.is_err());
+        founder.assert_upsert_is_refused("alone").await;
     }
     cluster.nodes[1..].iter().for_each(Node::start);
     cluster.wait_until_converged().await;
@@ -81,7 +82,7 @@ async fn founders_with_disks_from_before_the_growth_wait_for_their_seeds() {
         founders.iter().for_each(Node::roll_back_directory);
         founders.iter().for_each(Node::erase_flush_record);
         founders.iter().for_each(Node::start);
-        assert!(founders[0].try_upsert("alone").await.is_err());
+        founders[0].assert_upsert_is_refused("alone").await;
         founders[0].wait_for_cause_text(&added[0].get_url()).await;
         added.iter().for_each(Node::start);
         cluster.wait_until_converged().await;
@@ -198,7 +199,7 @@ async fn three_founders_of_six_voters_do_not_recover_from_old_disks() {
     founders.iter().for_each(Node::roll_back_directory);
     founders.iter().for_each(Node::erase_flush_record);
     founders.iter().for_each(Node::start);
-    assert!(founders[1].try_upsert("alone").await.is_err());
+    founders[1].assert_upsert_is_refused("alone").await;
     founders[1].wait_for_cause_text(&added[0].get_url()).await;
     added.iter().for_each(Node::start);
     cluster.wait_until_converged().await;
@@ -247,7 +248,7 @@ async fn a_founder_that_returns_to_its_machine_from_before_the_growth_waits_for_
     std::fs::rename(&saved_directory, record_directory).unwrap();
     founder.start();
     let added = &cluster.nodes[1..];
-    assert!(founder.try_upsert("alone").await.is_err());
+    founder.assert_upsert_is_refused("alone").await;
     founder.wait_for_cause_text(&added[0].get_url()).await;
     added.iter().for_each(Node::start);
     cluster.wait_until_converged().await;

@@ -42,7 +42,7 @@ async fn start_with_emptied_majority() -> (Cluster, Token) {
     for node in nodes {
         node.wait_for_cause_text(EMPTIED_MAJORITY_TEXT).await;
     }
-    assert!(nodes[2].try_upsert("refused").await.is_err());
+    nodes[2].assert_upsert_is_refused("refused").await;
     (cluster, token)
 }
 
