@@ -19,7 +19,7 @@ use tidegate_log::{format_node_id, is_older_than};
 use tidegate_proto::{PurgeNodeRequest, PurgeNodeResponse};
 use tidegate_scheduler::run_with_promotion;
 use tidegate_store::file::sync_directory;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::quarantine::{list_parent_directories, list_quarantines};
@@ -130,18 +130,28 @@ impl Purge for LogNode {
             return Ok(());
         }
         let directory = self.data_directory.clone();
+        // The saved indexes depend on no other step, and take about half of the flushes.
+        let engine = Arc::clone(&replica.engine);
+        let index_purge = spawn_purge(promotion_time, move || engine.purge_files());
         // A failed step does not hold up the others.
         let log_result = replica.log.purge_files(min_age).await;
         let is_rebuilt = replica.is_ready() && replica.log.get_status().is_voter;
-        let (store, engine) = (Arc::clone(&replica.store), Arc::clone(&replica.engine));
-        let purge = move || {
+        let store = Arc::clone(&replica.store);
+        let row_purge = spawn_purge(promotion_time, move || {
             log_result
                 .and(store.purge_expired_rows(timestamp))
-                .and(engine.purge_files())
                 .and(remove_quarantines(&directory, min_age, is_rebuilt))
-        };
-        spawn_blocking(move || run_with_promotion("purge", promotion_time, purge)).await?
+        });
+        row_purge.await?.and(index_purge.await?)
     }
+}
+
+/// Starts `purge` on a blocking thread. See [`run_with_promotion`] for `promotion_time`.
+fn spawn_purge(
+    promotion_time: Instant,
+    purge: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> JoinHandle<io::Result<()>> {
+    spawn_blocking(move || run_with_promotion("purge", promotion_time, purge))
 }
 
 /// Until the node `is_rebuilt` from its peers, those files may be the only copy of some rows.

@@ -176,6 +176,31 @@ async fn idle_nodes_purge_deleted_rows_and_collections_by_themselves() -> Result
 }
 
 #[tokio::test]
+async fn saved_indexes_are_purged_while_the_log_waits_for_a_replica() -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    let token = delete_marked_rows(&mut fixture).await?.token;
+    let (leader, lagging) = fixture.find_roles().await?;
+    fixture.clients[leader].get_rows(0..1, &token).await?;
+    let delay = json!({"log_delay_ms": 600_000});
+    fixture.cluster.nodes[lagging].inject_faults(delay).await?;
+    let node = &fixture.cluster.nodes[leader];
+    assert!(find_markers(node)?.contains("part"));
+
+    let mut purge = start_purge(node)?;
+    let extensions = wait_until("the purge of the saved indexes", async || {
+        let extensions = find_markers(node)?;
+        ensure!(!extensions.contains("part"));
+        Ok(extensions)
+    })
+    .await;
+    purge.kill()?;
+    purge.wait()?;
+    // The rows are purged after the log.
+    assert!(extensions?.contains("rows"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_purge_through_a_lagging_replica_includes_a_new_member() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let (_, lagging) = fixture.find_roles().await?;
