@@ -28,4 +28,4 @@ pub use self::monitor::{
     is_cpu_saturated, record_interactive_requests, start_scheduler, watch_current_thread,
 };
 pub use self::system::read_thread_cpu_time;
-pub use self::threads::{run_with_promotion, yield_cpu};
+pub use self::threads::{run_with_pool, run_with_promotion, yield_cpu};

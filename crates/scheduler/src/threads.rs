@@ -144,6 +144,20 @@ pub fn run_with_promotion(
     thread.join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
+/// Runs `work`, which uses `pool`. Inside [`WorkClass::try_run`], the CPU time of the pool's threads
+/// is charged to that class, so they must have no other work. It then waits for each of them.
+pub fn run_with_pool<T>(pool: &ThreadPool, work: impl FnOnce() -> T) -> T {
+    let is_step = |account: &Account| !account.may_sleep && find_pacer(account.class).is_some();
+    let Some(Account { class, .. }) = ACCOUNT.get().filter(is_step) else {
+        return work();
+    };
+    let scopes =
+        pool.broadcast(|_| Mutex::new(Some(AccountScope::new(Account::new(class, false)))));
+    let output = work();
+    pool.broadcast(|thread| *scopes[thread.index()].lock() = None);
+    output
+}
+
 impl WorkClass {
     /// Returns whether the calling thread's work has this class.
     pub fn is_current(self) -> bool {
@@ -209,22 +223,6 @@ impl WorkClass {
         }
         let _scope = AccountScope::new(Account::new(self, false));
         Ok(step())
-    }
-
-    /// Like [`Self::try_run`], and also charges what the threads of `pool` use during `step`. They
-    /// must have no other work.
-    pub fn try_run_with_pool<T>(
-        self,
-        pool: &ThreadPool,
-        step: impl FnOnce() -> T,
-    ) -> Result<T, Duration> {
-        self.try_run(|| {
-            let scopes =
-                pool.broadcast(|_| Mutex::new(Some(AccountScope::new(Account::new(self, false)))));
-            let output = step();
-            pool.broadcast(|thread| *scopes[thread.index()].lock() = None);
-            output
-        })
     }
 
     /// Returns the cores that the class may use now, or `None` if there is no limit.
@@ -316,7 +314,7 @@ mod tests {
         let (class, cpu_time) = (WorkClass::Ingest, Duration::from_millis(5));
         let pool = WorkClass::Replication.build_thread_pool("test", 3).unwrap();
         let step = || pool.broadcast(|_| use_cpu(cpu_time)).len();
-        assert_eq!(class.try_run_with_pool(&pool, step), Ok(3));
+        assert_eq!(class.try_run(|| run_with_pool(&pool, step)), Ok(3));
         assert!(class.get_cpu_time() >= Some(3 * cpu_time));
         assert_eq!(
             pool.broadcast(|_| WorkClass::Replication.is_current()),

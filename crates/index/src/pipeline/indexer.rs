@@ -112,7 +112,7 @@ fn run_step(
         engine.catch_up.add_indexed_rows(row_count);
         if indexes.select_indexes(!IndexSet::SERVING).next().is_some() {
             let build_indexes = || advance_all(!IndexSet::SERVING);
-            let result = WorkClass::Maintenance.try_run_with_pool(thread_pool, build_indexes);
+            let result = WorkClass::Maintenance.try_run(build_indexes);
             workload = workload.max(result.unwrap_or(Workload::Deferred));
         }
         if let Some(promoted) = indexes.promote_new_indexes(available_timestamp) {
@@ -181,11 +181,85 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::mpsc;
 
+    use tidegate_core::command::{Operation, Upsert, Write};
+    use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
+    use tidegate_store::{Store, StoreOptions};
+
     use super::*;
+    use crate::context::{EngineContext, EngineOptions};
 
     fn create_pool() -> ThreadPool {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(1);
         builder.build().unwrap()
+    }
+
+    /// Applies `operations` to a new collection, and indexes their rows while the pool's only
+    /// thread is blocked.
+    fn assert_rows_are_indexed_without_pool(operations: Vec<Operation<'_>>) {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut writer) = Store::open(directory.path(), StoreOptions::default()).unwrap();
+        let context = Arc::new(EngineContext::new(
+            EngineOptions::default(),
+            directory.path().join("indexes"),
+            Default::default(),
+        ));
+        let engine = EngineState {
+            pipeline: Arc::new(Pipeline::start(&store, &context)).into(),
+            store,
+            context,
+            catch_up: Default::default(),
+            file_lock: Default::default(),
+        };
+        let creation = Operation::CreateCollection(CollectionSettings::new(2, Metric::L2));
+        for operation in [creation].into_iter().chain(operations) {
+            let command = Command {
+                request_id: None,
+                collection: "notes",
+                operation,
+            };
+            let mut results = writer.apply_batch(Timestamp(1), &[command.encode()]);
+            results.remove(0).unwrap();
+        }
+
+        let (pool, pipeline) = (create_pool(), engine.pipeline.load());
+        let (sender, receiver) = mpsc::channel();
+        let (start_sender, start_receiver) = mpsc::channel();
+        pool.spawn(move || {
+            start_sender.send(()).unwrap();
+            let _ = receiver.recv_timeout(Duration::from_secs(120));
+            drop(receiver);
+        });
+        start_receiver.recv().unwrap();
+        let mut reclaimer = Reclaimer::new(&engine.context);
+        while run_step(&engine, &pipeline, &mut reclaimer, &pool) == Workload::Due {}
+        assert!(sender.send(()).is_ok(), "the indexer waited for the pool");
+        for indexes in pipeline.feed.collections.load().values() {
+            assert!((indexes.iter()).all(|index| index.get_backlog_row_count() < BATCH_ROWS));
+        }
+    }
+
+    fn create_rows(row_count: u16) -> Vec<(String, [f32; 2])> {
+        Vec::from_iter((0..row_count).map(|number| (number.to_string(), [number.into(), 1.0])))
+    }
+
+    fn create_write(rows: &[(String, [f32; 2])]) -> Operation<'_> {
+        let upserts = (rows.iter()).map(|(id, vector)| Upsert::new(id, vector, r#"{"title":"a"}"#));
+        Operation::Write(Write {
+            upserts: upserts.collect(),
+            ..Write::default()
+        })
+    }
+
+    #[test]
+    fn a_backlog_does_not_wait_for_a_pool_of_one_thread() {
+        assert_rows_are_indexed_without_pool(vec![create_write(&create_rows(5000))]);
+    }
+
+    #[test]
+    fn the_build_of_a_small_index_does_not_wait_for_the_pool() {
+        let rows = create_rows(500);
+        let text_attributes = Operation::SetTextAttributes(vec!["title".into()]);
+        assert_rows_are_indexed_without_pool(vec![create_write(&rows), text_attributes]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tidegate_core::Timestamp;
-use tidegate_scheduler::WorkClass;
+use tidegate_scheduler::run_with_pool;
 use tidegate_store::{Slot, TableView};
 
 use super::backlog::Backlog;
@@ -137,8 +137,8 @@ struct IndexProgress {
 
 impl IndexProgress {
     /// Returns whether the indexer's thread would clear the tail sooner than a pool of `thread_count`
-    /// threads beside searches. Searches outrank the pool and each scans the tail, so an overload
-    /// that starved the pool would sustain itself.
+    /// threads. Searches outrank the pool and each scans the tail, so an overload that starved the
+    /// pool would sustain itself. A node that is starved itself answers too few searches to detect that.
     fn is_pool_slower(&self, thread_count: usize, now: Instant) -> bool {
         let is_starved = self
             .pool_starved_at
@@ -308,8 +308,11 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         }
         let start_time = Instant::now();
         let is_parallel = self.is_parallel(slots.len(), progress, step.thread_pool);
-        self.structure
-            .insert(slots, step.table, is_parallel.then_some(step.thread_pool));
+        let insert = |thread_pool| self.structure.insert(slots, step.table, thread_pool);
+        match is_parallel {
+            true => run_with_pool(step.thread_pool, || insert(Some(step.thread_pool))),
+            false => insert(None),
+        }
         progress.indexed_slots.extend(slots.iter().copied());
         self.image.record_insertion(slots);
         progress.waiting_since = None;
@@ -335,9 +338,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         progress: &IndexProgress,
         thread_pool: &ThreadPool,
     ) -> bool {
-        let is_serving = WorkClass::Ingest.get_rate().is_some();
-        if is_serving && progress.is_pool_slower(thread_pool.current_num_threads(), Instant::now())
-        {
+        if progress.is_pool_slower(thread_pool.current_num_threads(), Instant::now()) {
             return false;
         }
         let pending_count = self

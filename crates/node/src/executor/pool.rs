@@ -68,9 +68,12 @@ impl PoolHandle {
     }
 
     pub(super) fn push_task(&self, task: Task) {
-        let mut tasks = self.0.tasks.lock();
-        if let Some(tasks) = tasks.as_mut().filter(|tasks| tasks.len() < self.0.capacity) {
+        let mut guard = self.0.tasks.lock();
+        if let Some(tasks) = guard.as_mut().filter(|tasks| tasks.len() < self.0.capacity) {
             tasks.push_back(task);
+            // A worker that is notified under the lock can be handed the lock before it has a core.
+            // The I/O threads would then wait for a thread of a lower priority.
+            drop(guard);
             self.0.task_available.notify_one();
         }
     }
