@@ -12,6 +12,8 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 | `a_lagging_member_takes_no_state_from_an_undetected_fork` | [A purge on a deposed leader](../../bugs/deposed-leader-never-purges-log.md) |
 | `text_scores_do_not_depend_on_rows_outside_the_scope` | [BM25 counted rows that left the tail twice](../../bugs/text-statistics-count-rows-twice.md) |
 | `keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults` | [A state transfer waited for a starved thread](../../bugs/state-transfer-waits-for-starved-checkpoint.md) |
+| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits`, on less than one core | [The indexer and the I/O threads waited for starved threads](../../bugs/starved-threads-block-indexer-and-sockets.md) |
+| `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults` and `keeps_promises_through_interrupted_transfers`, on a saturated disk | [A purge ran all its steps in sequence](../../bugs/purge-steps-run-in-sequence.md) |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
 
@@ -46,25 +48,26 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 If the receiver had saved its lease before the kill, the next start resumed without that line and finished. With four runs on each set of four cores, 30 of 32 failed in that way.
 
 The test was wrong. It now also takes the phase `transfer` in the status as the start of a download, and passed 32 of 32 runs under the same load. Its limits and assertions are unchanged.
-A first version accepted any phase. A reviewer (a model) showed that it could kill the receiver before it had a lease. The test was not run again without the fix that it guards.
+A first version accepted any phase. A reviewer (a model) showed that it could kill the receiver before it had a lease. With the sum of a receiver's silences removed from the product, the test fails: the logs had the row 122 s after its delete.
+It passes on 0.3.0, which keeps no log for a silent receiver.
 
 ## Not fixed
 
 These runs of `faults_quick` broke no promise, but missed a limit of 90 s while they made progress. The tests were not changed.
 
-**A disk that other programs saturate.** An `fsync` of one byte took 0.24 to 0.55 s while the first two failed.
+**A disk that other programs saturate.** An `fsync` of one byte took 0.24 to 0.55 s. A purge still needs about 70 flushes in sequence, and the lease of a killed receiver can add 30 s.
 
 | Test | Failure | What is known |
 |---|---|---|
-| `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults`, and twice earlier `keeps_promises_through_interrupted_transfers` | The purge had no answer. | With every flush delayed by 300 ms it took 35 s, so about 110 flushes are in sequence. 45 of them rewrite the saved indexes. The lease of a killed receiver can add 30 s. |
-| `keeps_promises_at_768_dimensions_through_the_last_third_of_the_faults` | A node did not exit after SIGTERM. | With the same delay, a stop took about 20 s. Both tests passed then. No stack was taken, and the starved checkpoint thread may have contributed to both. |
+| `keeps_promises_at_768_dimensions_through_the_last_third_of_the_faults` | A node did not exit after SIGTERM. | With every flush delayed by 300 ms, a stop took about 20 s, and the test passed. No stack was taken, and the starved checkpoint thread may have contributed. |
 
 An independent tester of histories (a model) saw two state transfers of 74 and 86 s on that disk. Both finished, and both stacks showed the final checkpoint in `fdatasync`.
 An audit of the installation found no cycle of locks. Heartbeats go unanswered during it, because Raft queues them behind the purge of the log. `append_lock` adds no wait to that.
 
-**Overload by the test's client, with one core or less for nine nodes.** Its rate is fixed, and it runs on the nodes' cores at a higher priority than their searches.
+**One core or less for nine nodes.** The rate of the test's client is fixed, and it runs on the nodes' cores at a higher priority than their searches.
 
 | Test | Failure | What is known |
 |---|---|---|
-| `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits` | Its nodes were never all ready and responsive at once. | Alone on three cores it uses 62 s of CPU in 32 s. On 0.75 cores, 5 of 10 runs failed, also with their files in memory and the `ingest` threads at nice 0. |
 | `sharded_cluster_keeps_promises_through_crashes_and_partitions` | Once, beside another sharded run on two cores, the shard map did not settle. | Two layouts were trained in sequence as `maintenance`, at 10 to 35 s for each collection. |
+
+**A build directory on tmpfs.** `a_failed_sync_leaves_no_page_in_the_cache` always fails there, because tmpfs evicts nothing. It needs `target/` on a disk.
