@@ -181,18 +181,20 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
-- [Under an rlimit, sequential batches abort a coordinator](bugs/batch-search-aborts-small-coordinator.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
-- [The guard of deletes passes some short filters that every row matches](bugs/delete-guard-passes-short-tautologies.md)
-- [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
+- [A damaged row that no peer has restarts the log node of a sharded cluster](bugs/damaged-row-restarts-sharded-log-node.md)
+- [A replica with a wrong row serves it throughout a dispute](bugs/disputed-replica-serves-wrong-row.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
+- [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
 - [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
+- [A search can miss an own row that the token no longer names](bugs/older-own-rows-can-be-missed.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
+- [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
@@ -200,6 +202,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [A sharded search keeps running after its caller has left](bugs/abandoned-search-runs-on-shards.md)
 - [Accepting a loss on a sole voter kept the tokens of lost writes valid](bugs/accepted-loss-keeps-lost-tokens.md)
+- [`member add` had no joint entry, so one lost disk could lose acknowledged writes](bugs/addition-without-joint-entry-loses-write.md)
 - [An administrative request through an index node never ended if its log node fell silent](bugs/admin-request-hangs-on-index-node.md)
 - [One delete with over 1,024 array equalities stopped all replicas](bugs/array-delete-filter-stops-all-replicas.md)
 - [An overestimate of arrays blocked the first layout](bugs/array-estimate-blocks-first-layout.md)
@@ -217,8 +220,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bugs/backup-waits-for-removed-node.md)
 - [`backup -` wrote a file named `-`](bugs/backup-writes-file-named-dash.md)
 - [41: one batch overloaded an idle sharded cluster](bugs/batch-overloads-idle-cluster.md)
+- [Under an rlimit, sequential batches aborted a coordinator](bugs/batch-search-aborts-small-coordinator.md)
 - [Recall at `k` 1 was 0.87 for 2,000 searches after other traffic](bugs/best-hit-recall-after-other-traffic.md)
+- [A write that other streams kept in its sender restores a deleted row](bugs/blocked-connection-restores-row.md)
+- [A write that waits for a blocked forwarding connection restores a deleted row](bugs/blocked-forwarding-restores-row.md)
 - [A blocked standard error stops a node](bugs/blocked-stderr-stops-cluster.md)
+- [BM25's statistics counted deleted rows](bugs/bm25-counts-deleted-rows.md)
 - [100: `bulk_load` raised, and its batches committed afterwards](bugs/bulk-load-commits-after-error.md)
 - [Bulk writes to many collections made searches fail](bugs/bulk-writes-to-many-collections-add-up.md)
 - [Another busy process starves a node's costly requests](bugs/busy-machine-starves-costly-requests.md)
@@ -226,12 +233,14 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Searches missed a new row near the mean of all rows](bugs/central-row-missed-after-write.md)
 - [A revived membership that makes its own change is not stopped](bugs/changed-fork-is-never-stopped.md)
 - [After the queries change at equal distances, searches miss rare outliers](bugs/changed-queries-miss-rare-outliers.md)
+- [A node that changed its role kept the other role's rows, and `purge` succeeded](bugs/changed-role-keeps-deleted-rows.md)
 - [A checkpoint that met a damaged record stopped a single node](bugs/checkpoint-waits-for-damaged-row.md)
 - [8: a running client moved to another cluster at one of its seed addresses](bugs/client-mixes-two-clusters.md)
 - [66: a clock jump removed the session's fresh note from its token](bugs/clock-jump-drops-own-rows.md)
 - [An abandoned epoch from a fast clock stopped the healthy majority](bugs/clock-reset-reverses-recovery-epochs.md)
 - [`cluster up --replicas 1` could not grow](bugs/cluster-up-cannot-grow.md)
 - [`cluster up` waited forever for a member that does not vote](bugs/cluster-up-counts-learners.md)
+- [`cluster up` exited if a node was killed before the founding](bugs/cluster-up-exits-when-founder-is-killed.md)
 - [39: `cluster up` hung after two founders were replaced](bugs/cluster-up-hangs-after-replace.md)
 - [`cluster up` waits for a seed without naming it](bugs/cluster-up-hides-awaited-seed.md)
 - [`cluster up` stopped a serving majority when one node died during a restart](bugs/cluster-up-stops-after-early-death.md)
@@ -277,15 +286,19 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An index that reads a damaged record of a deleted row stops its node](bugs/damaged-deleted-row-stops-node.md)
 - [A replica with a load mismatch never finishes a state transfer](bugs/damaged-file-blocks-state-transfer.md)
 - [A member refused to start if its member history was damaged with its log](bugs/damaged-history-blocks-refill.md)
+- [One damaged record on the only disk blocked the recovery for good](bugs/damaged-record-blocks-refill.md)
 - [One damaged record stops a single node for good](bugs/damaged-record-stops-single-node.md)
+- [One damaged row stopped the indexes of all collections](bugs/damaged-row-blocks-all-indexes.md)
 - [The refusal of a write that needs a damaged row had no token, and was not final](bugs/damaged-row-refusal-not-final.md)
 - [Python dropped dataclass fields outside `__dict__`](bugs/dataclass-fields-dropped.md)
 - [The private fields of a dataclass were stored](bugs/dataclass-private-fields-stored.md)
 - [108: a NumPy timestamp killed the client's process](bugs/datetime64-aborts-process.md)
 - [Copies on dead index nodes suppressed the memory alarm](bugs/dead-copies-suppress-memory-alarm.md)
+- [A delayed write undoes a delete that the leader has not yet applied](bugs/delayed-write-passes-unapplied-delete.md)
 - [A delayed write still restored a row after a restart, or behind a partition](bugs/delayed-write-survives-restart.md)
 - [34: one `delete_filter` with `$ne` stopped all writes for 4.5 s](bugs/delete-filter-stalls-cluster.md)
 - [One delete with many $in lists stalls the cluster for seconds](bugs/delete-filter-with-lists-stalls-cluster.md)
+- [The guard of deletes passes some short filters that every row matches](bugs/delete-guard-passes-short-tautologies.md)
 - [Names of deleted attributes keep new ones unindexed](bugs/deleted-attribute-names-block-indexing.md)
 - [A layout that was deleted as unused could become active](bugs/deleted-layout-becomes-active.md)
 - [Deleting the long rows of a collection freed no disk space](bugs/deleted-long-rows-keep-disk.md)
@@ -307,11 +320,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A drained index node that restarts within 5 s stays leaving](bugs/drained-node-stays-leaving-after-restart.md)
 - [The partition `priority=NULL` became a string](bugs/duckdb-null-partition-becomes-text.md)
 - [`NOT_FOUND` from `Dump` had no token](bugs/dump-not-found-lacks-token.md)
+- [`timeout_ms` limits only the wait of a `Dump`](bugs/dump-timeout-limits-only-the-wait.md)
 - [A duplicate that arrives after `purge` puts a deleted row back into the log](bugs/duplicate-after-purge-logs-deleted-row.md)
 - [`cluster up` on an emptied directory founded a second database](bugs/emptied-cluster-up-founds-second-database.md)
 - [A founder that was emptied after a fork did not rejoin](bugs/emptied-fork-does-not-rejoin.md)
 - [1: a founder that refilled its disk elected itself](bugs/emptied-founder-diverges-without-fault.md)
 - [5: an emptied first replica without seeds founded a second database](bugs/emptied-founder-starts-second-database.md)
+- [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bugs/emptied-old-node-revives-abandoned-epoch.md)
 - [Python replaced an empty `api_key` by the environment's key](bugs/empty-api-key-uses-environment-key.md)
 - [A fully quoted file was refused if an empty line preceded its header](bugs/empty-line-hides-quoted-header.md)
@@ -320,6 +335,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [45: one empty collection made a large layout rebuild forever](bugs/endless-relayout-empty-collection.md)
 - [44: the leader trained layouts forever with two collections on small index nodes](bugs/endless-training-two-collections.md)
 - [`TIDEGATE_ALLOW_PLAINTEXT=false` did not override the file](bugs/environment-cannot-disable-plaintext.md)
+- [Recall was 0.2 to 0.4 if a filter excluded the query's large topic](bugs/excluded-topic-recall.md)
 - [Exhausted inodes raise no alarm, and stop reads](bugs/exhausted-inodes-stop-reads.md)
 - [36: index nodes stayed with a log node that was out of space](bugs/exhausted-log-node-expires-writes.md)
 - [From 90% of a node's memory, its alarm outlasts scattered deletes](bugs/exhausted-node-ignores-deletes.md)
@@ -371,7 +387,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The history of copies raised the memory alarm](bugs/history-raises-memory-alarm.md)
 - [139: HTTP refuses one attribute key that gRPC accepts](bugs/http-refuses-raw-value-key.md)
 - [A node with TLS sent its derived admin key to an `http://` seed](bugs/http-seed-exposes-admin-key.md)
+- [The rows that filled a group of a hybrid search ignored the text](bugs/hybrid-group-members-ignore-text.md)
 - [A sharded hybrid search fails beside a change of `text_attributes`](bugs/hybrid-search-fails-beside-new-text-attributes.md)
+- [A hybrid search ignored its vector if over 40 rows tied by text](bugs/hybrid-ties-ignore-vector.md)
 - [33: behind a firewall that drops idle flows, each failover stopped writes for 60 s](bugs/idle-flows-delay-failover.md)
 - [`import` could not overwrite a row whose record is damaged](bugs/import-cannot-overwrite-damaged-row.md)
 - [Rows committed after `import` had exited](bugs/import-commits-after-failure.md)
@@ -416,6 +434,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A reflection call without a key still held 115 MiB](bugs/keyless-reflection-holds-memory.md)
 - [After a kill, the previous index kind served](bugs/kill-after-rebuild-restores-old-kind.md)
 - [A killed index node skipped a `rebuild` that it had missed](bugs/killed-copy-skips-rebuild.md)
+- [A killed export or backup left its rows in a temporary directory](bugs/killed-export-leaves-rows.md)
 - [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
 - [114: one killed worker blocked `bulk_load` in all forked workers](bugs/killed-worker-blocks-bulk-load.md)
 - [A lagging node accepted creations beyond 10,000 collections](bugs/lagging-node-exceeds-collection-limit.md)
@@ -429,6 +448,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [LangChain's `add_documents` stored nothing from an iterator](bugs/langchain-drops-document-iterator.md)
 - [The LangChain store removed a collection's other text attributes](bugs/langchain-drops-text-attributes.md)
 - [LangChain's `add_texts` ignored `session=`](bugs/langchain-ignores-session.md)
+- [A LangChain add of over 1 MiB was not atomic](bugs/langchain-large-add-not-atomic.md)
+- [A LangChain store failed if another client created its collection first](bugs/langchain-lost-creation-fails.md)
 - [110: LangChain's MMR search omitted a row that was being updated](bugs/langchain-mmr-drops-updated-row.md)
 - [`add_texts` raised `INVALID_ARGUMENT` after it had stored documents](bugs/langchain-partial-add-reports-not-applied.md)
 - [A LangChain delete that had partly applied raised a "did not apply" code](bugs/langchain-partial-delete-reports-not-applied.md)
@@ -445,9 +466,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Replacing the leader stops writes for as long as one follower lags](bugs/leader-replacement-stalls-writes.md)
 - [A leader whose entries did not arrive kept leading](bugs/leader-that-cannot-replicate-keeps-leading.md)
 - [After a reboot, a single node waited for an entry that only its learner had](bugs/learner-blocks-sole-voter-after-reboot.md)
+- [A learner disabled the guard for damaged rows of a single node](bugs/learner-disables-damaged-row-guard.md)
 - [A learner's log hid the loss on a majority](bugs/learner-hides-shortened-majority.md)
 - [`proceed-without` lost a write that a running learner had](bugs/learner-makes-returning-member-drop-write.md)
 - [An increment by a key with fewer collections dropped the others from its chain](bugs/limited-key-increment-drops-collections.md)
+- [A node deleted other files in a linked index directory](bugs/linked-index-directory-loses-other-files.md)
 - [A load mismatch hides a dispute, and a wrong row replaces the intact copies](bugs/load-mismatch-hides-dispute.md)
 - [A load mismatch goes unnoticed in a row with a long vector or string](bugs/load-mismatch-missed-for-rows-with-records.md)
 - [A replica with a load mismatch keeps serving its wrong row](bugs/load-mismatch-serves-wrong-row.md)
@@ -487,6 +510,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A seed that is an alias is not awaited after it has moved to a new member](bugs/moved-alias-revives-membership.md)
 - [63: large `Multiplex` writes on one connection deadlock for 30 s](bugs/multiplex-budget-deadlock.md)
 - [Off-topic recall was 0.82 among large groups of near-duplicates](bugs/near-duplicate-off-topic-recall.md)
+- [A starting node removed the flush record of another](bugs/neighbor-removes-flush-record.md)
 - [On shards, searches missed new rows that are hits for many queries](bugs/new-hub-rows-missed-on-shards.md)
 - [A new member took all index nodes of its zone, and three copies of a shard became one](bugs/new-member-collapses-shard-copies.md)
 - [The documented nginx configuration deleted a collection twice](bugs/nginx-repeats-collection-delete.md)
@@ -553,6 +577,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Partitioned CSV and JSON Lines files lost their partition column](bugs/partitioned-csv-drops-column.md)
 - [On the default index, rare queries between two large topics had a recall of 0.92](bugs/partitioned-two-topic-recall.md)
 - [Clients retried `OVERLOADED` freely beside a pending copy](bugs/pending-copy-bypasses-retry-budget.md)
+- [An interrupted quarantine could discard the only copy after a rollback](bugs/pending-quarantine-survives-rollback.md)
 - [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
 - [A pipelined write behind a running request still restores a deleted row](bugs/pipelined-write-behind-running-request.md)
 - [After one pause, a node keeps refusing the writes of a pipelining connection](bugs/pipelined-writes-refused-after-pause.md)
@@ -582,6 +607,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A purge through a lagging replica omitted a new member](bugs/purge-omits-new-nodes.md)
 - [A purge on an index node failed with "Directory not empty"](bugs/purge-races-with-shard-removal.md)
 - [A periodic purge slept while checkpoints waited for it](bugs/purge-sleeps-with-storage-lock.md)
+- [A purge takes minutes on a saturated disk](bugs/purge-steps-run-in-sequence.md)
 - [A purge that timed out on a copy's indexes left its deleted rows](bugs/purge-timeout-leaves-rows.md)
 - [One flipped bit let a purge succeed with part of a row left](bugs/purge-trusts-damaged-block.md)
 - [Three smaller faults of the Python client](bugs/python-client-leads.md)
@@ -612,6 +638,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`proceed-without` stopped a learner as diverged, although no disk was lost](bugs/recovery-stops-answering-learner.md)
 - [A checkpoint with wrong rows still affects its receiver](bugs/refused-checkpoint-affects-receiver.md)
 - [A refused `Multiplex` stream kept its connection window](bugs/refused-stream-keeps-window.md)
+- [A repeat with a refused token reports that its write did not apply](bugs/refused-token-hides-applied-write.md)
 - [A refused write left the session before the state that refused it](bugs/refused-write-leaves-token-behind.md)
 - [A copy from between a shrink and a regrowth leads alone while its peers are down](bugs/regrown-copy-acknowledges-lost-write.md)
 - [A copy from between a shrink and a regrowth led alone beside running peers](bugs/regrown-copy-ignores-running-peers.md)
@@ -650,6 +677,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`restore --replace` accepted URLs of two clusters](bugs/restore-accepts-two-clusters.md)
 - [A restore fails `/readyz` on all index nodes at once](bugs/restore-fails-index-node-readiness.md)
 - [A restore made `/readyz` fail on every replica at once](bugs/restore-fails-readiness-everywhere.md)
+- [A restore or import that spanned a forced recovery reported success without its lost writes](bugs/restore-ignores-forced-recovery.md)
 - [A single node stays disputed after the restore that its status asks for](bugs/restore-keeps-load-mismatch.md)
 - [Restoring one collection took an alias from another](bugs/restore-moves-alias-of-other-collection.md)
 - [`backup --overwrite` during a restore put rows into other collections](bugs/restore-reads-replaced-backup.md)
@@ -668,10 +696,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A resumed node of an abandoned epoch marked the healthy majority as diverged](bugs/running-abandoned-node-stops-majority.md)
 - [57: the leader deleted the staging collections of a running restore](bugs/running-restore-is-abandoned.md)
 - [117: the Rust client kept the index nodes of a lost cluster](bugs/rust-client-keeps-stale-index-nodes.md)
+- [`backup --resume` to S3 failed forever once its upload was gone](bugs/s3-resume-of-lost-upload-fails.md)
 - [A revived founder was not stopped if it reused its own term](bugs/same-term-fork-goes-undetected.md)
 - [The recall metric did not fall with the real recall](bugs/sampled-recall-never-falls.md)
 - [A restarted log node could load a wrong write limit](bugs/saved-write-limit-is-wrong.md)
 - [A write outside its key's scope gets an unknown outcome](bugs/scope-refusal-reported-as-unknown.md)
+- [A scoped key could write a row into the scopes of other large integer ids](bugs/scoped-float-enters-other-scope.md)
 - [A scoped key changes a row that other tenants read](bugs/scoped-key-changes-shared-row.md)
 - [With a `score_threshold`, recall stayed at 0.88](bugs/score-threshold-recall.md)
 - [67: a harmless `score_threshold` made a sharded search lose most matches](bugs/score-threshold-skips-shards.md)
@@ -683,6 +713,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A member started without seeds if its checkpoint predated the growth](bugs/seedless-member-starts-after-crash.md)
 - [A write that flow control kept in its sender restores a deleted row](bugs/sender-queue-restores-row.md)
 - [With `log/` or `rows/` on another file system, a state transfer repeated forever](bugs/separate-log-volume-blocks-state-transfer.md)
+- [With `log/` or `rows/` on its own volume, a node had no space alarm](bugs/separate-volume-raises-no-space-alarm.md)
 - [Python paired a set of ids with other rows](bugs/set-of-ids-pairs-wrong-rows.md)
 - [Changes of the shard map returned wrong error codes](bugs/shard-change-error-codes.md)
 - [1,024 shards aborted the index nodes](bugs/shard-count-aborts-index-nodes.md)
@@ -698,6 +729,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A damaged replica ends its dispute when the opponent loses the end of its log](bugs/shortened-log-ends-dispute.md)
 - [A majority that knew of its lost entries recovered without them](bugs/shortened-majority-hides-lost-writes.md)
 - [A shrink to a divergent replica made its wrong rows the only ones](bugs/shrink-clears-divergence.md)
+- [Recall was 0.82 in a topic that had lost 90% of its rows](bugs/shrunken-topic-is-scattered.md)
 - [A shutdown aborts if a large request is still open](bugs/shutdown-aborts-with-open-connections.md)
 - [A closed terminal abandoned the batches of an import](bugs/sighup-abandons-import-batches.md)
 - [A name's second address was never tried if its first was silent](bugs/silent-first-address-blocks-connections.md)
@@ -708,6 +740,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One slow clock and a restart made the tokens of lost writes valid](bugs/slow-clock-validates-lost-tokens.md)
 - [Slow name lookups keep replicas from connecting](bugs/slow-dns-blocks-peer-connections.md)
 - [122: a slow export kept deleted data of all collections past the retention](bugs/slow-export-keeps-deleted-data.md)
+- [An export or backup failed on a link of under 1 MiB in 60 s](bugs/slow-link-fails-export.md)
 - [On a slow link, hedges made every large read time out](bugs/slow-link-hedges-fail-reads.md)
 - [On slow links, a node whose indexes lag gets no strong answer from a peer](bugs/slow-link-lagging-node-refuses-strong-read.md)
 - [On slow links a strong read spends half of its timeout on a forward](bugs/slow-link-strong-read-wastes-timeout.md)
@@ -742,6 +775,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The log of a leader whose replication stalled could make the tokens of lost writes valid](bugs/stalled-leader-validates-lost-tokens.md)
 - [60: one stalled reader makes half of another key's large reads fail](bugs/stalled-reader-blocks-large-responses.md)
 - [Index nodes took the member list of a starting or forked log node](bugs/starting-node-lists-only-itself.md)
+- [On busy cores, the indexer and the I/O threads wait for threads of a lower priority](bugs/starved-threads-block-indexer-and-sockets.md)
 - [A read during a state transfer returned an invalid token](bugs/state-transfer-issues-invalid-token.md)
 - [A replica that caught up by a state transfer skipped a `rebuild`](bugs/state-transfer-skips-rebuild.md)
 - [A state transfer takes minutes on busy cores](bugs/state-transfer-waits-for-starved-checkpoint.md)
@@ -757,8 +791,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An index node's strong search with `on_lag: fail` outwaited the node's cutoff](bugs/strong-search-waits-after-cutoff.md)
 - [One name with a long suffix put all counters in text order](bugs/suffixed-name-reverses-counters.md)
 - [An unacknowledged write made a second `proceed-without` fail](bugs/superseded-write-blocks-second-recovery.md)
+- [The surviving voter of an emptied majority refused `proceed-without`](bugs/survivor-refuses-proceed-without.md)
 - [An export that was suspended for over 60 s failed](bugs/suspended-export-fails.md)
 - [6: `member replace` under the same replica number gave two leaders](bugs/takeover-leaves-two-voters.md)
+- [Below cluster version 4, a forced recovery accepts the token of a lost write](bugs/termless-token-hides-lost-write.md)
 - [A text search loops between index nodes](bugs/text-search-loops-between-index-nodes.md)
 - [BM25's statistics counted rows twice, and rows after the watermark](bugs/text-statistics-count-rows-twice.md)
 - [115: one failed thread start disabled a Python connection](bugs/thread-start-failure-disables-client.md)
@@ -776,6 +812,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Two clients with large HTTP batches refuse each other on a coordinator](bugs/two-sharded-batches-refuse-each-other.md)
 - [On shards, rare queries between two topics had a recall of 0.85](bugs/two-topic-queries-skip-shards.md)
 - [Two voters could not accept a rollback](bugs/two-voters-cannot-accept-rollback.md)
+- [The TypeScript client accepted a response from before its token](bugs/typescript-accepts-stale-response.md)
 - [The TypeScript client downloaded the state of every index with each status](bugs/typescript-client-polls-all-indexes.md)
 - [A leader that no quorum had acknowledged blocked `proceed-without`](bugs/unacknowledged-leader-blocks-recovery.md)
 - [A replica without a quorum keeps deleted rows in its log past the retention](bugs/uncommitted-tail-blocks-retention.md)
@@ -790,6 +827,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A bad block that holds no entry keeps the cluster down after a reboot](bugs/unused-bad-block-stops-cluster.md)
 - [A wrong replica served indefinitely against two intact ones](bugs/unverified-replica-keeps-wrong-rows-serving.md)
 - [65: an attribute update removed the session's fresh note from its token](bugs/update-evicts-own-row.md)
+- [An update that replaced a damaged string made its replica discard all files](bugs/update-of-damaged-string-discards-replica.md)
 - [22: concurrent updates of long vectors aborted a node below its memory alarm](bugs/updates-exceed-memory-limit.md)
 - [10: in a rolling upgrade, a time filter read one row and deleted four](bugs/upgrade-delete-differs-from-read.md)
 - [9: in a rolling upgrade, `delete_if` was acknowledged and skipped](bugs/upgrade-drops-delete-if.md)

@@ -1,6 +1,6 @@
 # Bug: one count was too high by one
 
-Status: not reproduced; the suspected causes are excluded
+Status: open
 
 An independent tester (a model) recorded about 10,600 counts under faults, on a build near d430aa46. One was 14,975 instead of 14,974. Its filter was
 `{"$not": {"group": {"$in": [14, 4, 7, 10]}}}`, and a log node of a sharded cluster answered it. That node had loaded an image of the attribute index
@@ -54,4 +54,4 @@ because the index lacks a row, nor an error in the row store's timestamps, nor o
 **Cost.** A count of 750,000 of 1M rows took 288 ms of CPU in a test build, against 19 ms with a column in the earlier release build. Part of that is the build.
 
 **Tests.** `a_count_includes_no_stale_or_duplicate_index_entry` gives a row a second entry with a wrong value, and counted 8,193 of 8,192 rows before.
-`tests/known_bugs/fixed/count_off_by_one.py` repeats a small part of the workload on a node. It has never failed.
+`tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of the workload on a node. It has never failed.
