@@ -20,11 +20,13 @@ bytes, so it gives both the same result. [The check for such files](csv-stray-qu
 **Costs.** A valid file is refused if its header is unquoted, its vectors have neither commas nor line breaks, and every multiline note has a line that reads as a row.
 `Total` followed by `3,000 USD` is such a note. An existing test expected that to be accepted, and now has `about 3,000 USD`; the new test has the original.
 
-**Later.** One other multiline record counted as evidence that the writer quotes, and allowed every merge in its file. Now a file with an unquoted header is always refused if the hidden id
+**Later.** One other multiline record counted as evidence that the writer quotes, and allowed every merge in its file. Now a file with an unquoted header is refused if the hidden id
 has the notation of one of its ids: the same kinds of character. So `3` is refused among integers, and `doc-3` beside `doc-1`.
 `other_multiline_cell_allows_only_a_line_whose_id_differs_in_notation` covers it. The cost is that one such line now refuses a valid file, whatever its other notes are.
 
 **What remains.** The merge goes unnoticed if the lost id is written unlike all other ids of the file. Those are the bytes that spreadsheets write for ordinary notes, such as `Hi Ann,` followed by `thanks, Bob`.
+An independent tester of the import fixes (a model) found two more such files. If the vector is quoted, the file is what pandas writes by default for a note that ends with the line `3,000 USD`.
+If the note precedes the id, the invalid row has no id, and is an ordinary first line of a note. Refusing either would refuse common valid files, so both still merge.
 This is [a limit](../../docs/reference/limits.md#indistinguishable-cases), and `tests/known_bugs/deterministic/csv_stray_quotes_hide_unusual_id.py` is its expected failure.
 
 **Test.** `comma_separated_line_with_another_id_needs_evidence_of_quoting`. The tester's script failed before the fix, and now sees the refusal.

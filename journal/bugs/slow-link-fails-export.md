@@ -8,6 +8,7 @@ Found by the developer (a model) who listed the manual's limits.
 At 12 KB/s the node's ping then ended the connection, because it queued behind the rows for over 20 s. Its timeout is now 120 s.
 
 **What remains.** The limits of every response apply: 256 KiB in 120 s, and the answer to a ping. An export of 5 MB succeeded at 12 KB/s, and a backup at 6 KB/s kept losing its connection.
+An independent tester of the import fixes (a model) measured a pipe that failed at 15 KB/s and succeeded at 25 KB/s. A chunk's 120 s include its wait behind earlier chunks, and the client returns its window of 8 MiB in large steps. That is not fixed, and the manual states the rate.
 
 **Cost.** A stalled reader keeps its snapshot for 120 s instead of 60. A silent HTTP/2 client keeps its connection for up to 180 s instead of 80.
 
