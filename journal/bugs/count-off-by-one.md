@@ -51,7 +51,7 @@ and [compare every term and column byte with the rows](../../crates/index/src/at
 of an index can raise a count. Scoped text statistics use the same code. This does not show that the index caused the error. It excludes neither a count that is too low
 because the index lacks a row, nor an error in the row store's timestamps, nor one in the tester's record.
 
-**Cost.** A count of 750,000 of 1M rows took 288 ms of CPU in a test build, against 19 ms with a column in the earlier release build. Part of that is the build.
+**Cost.** A count of 750,000 of 1M rows took 164 ms of CPU instead of 19, and one of 62,500 took 18 ms instead of 3, on a busy machine.
 
 **Tests.** `a_count_includes_no_stale_or_duplicate_index_entry` gives a row a second entry with a wrong value, and counted 8,193 of 8,192 rows before.
 `tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of the workload on a node. It has never failed.

@@ -17,3 +17,5 @@ None of the 16 named notes was missed.
 
 **Not fixed.** No change was built. A token has at most 512 bytes, a row does not record its session, and a session can write any number of rows. Scoring all rows since its first write
 would turn the searches of a long session into exact scans. A longer token would only move the limit. A search with `exact`, or with a filter that up to 240 rows match, misses none.
+
+**Test.** `tests/known_bugs/timing_dependent/older_own_rows_can_be_missed.py`, as an expected failure.

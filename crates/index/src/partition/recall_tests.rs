@@ -164,10 +164,10 @@ fn a_search_does_not_end_within_a_large_topic_that_its_filter_excludes() {
     let rng = &mut StdRng::seed_from_u64(1);
     let topics = generate_centers(rng, 64, 100);
     // The other topics are so small that some of their rows have a second entry in the first.
-    let mut rows = Vec::from_iter((0..12_000).map(|_| add_noise(rng, &topics[0], 1.5)));
+    let mut rows = Vec::from_iter((0..12_000).map(|_| add_noise(rng, &topics[0], 2.2)));
     let excluded_slots = list_slots(0..rows.len() as u32);
     rows.extend((0..12_000).map(|row| add_noise(rng, &topics[1 + row % 99], 0.6)));
-    let queries = [(); 50].map(|()| add_noise(rng, &topics[0], 1.5));
+    let queries = [(); 50].map(|()| add_noise(rng, &topics[0], 2.2));
     let mut fixture = Fixture::<PartitionIndex>::build(Metric::L2, rows);
     fixture.hide(&excluded_slots);
     // The rule would end each search as soon as it has 10 hits.

@@ -320,10 +320,13 @@ impl Search<'_> {
                 / query.match_fraction
         };
         // Without `allowed_slots`, `hit_rank` grows only if the rejected rows are nearer than the hits.
-        let can_be_excluded = query.allowed_slots.is_none() && query.match_fraction < 1.0
-            || self.hit_rank * query.match_fraction >= EXCLUDED_REGION_RATIO * query.k as f32;
+        let can_be_excluded = || {
+            self.hit_rank * query.match_fraction >= EXCLUDED_REGION_RATIO * query.k as f32
+                || query.allowed_slots.is_none()
+                    && (query.match_fraction < 1.0 || self.has_many_rejected_rows(lists))
+        };
         match previous_count {
-            None if can_be_excluded
+            None if can_be_excluded()
                 && estimate_relative_fraction() * EXCLUDED_REGION_RATIO < 1.0 =>
             {
                 MIN_ALLOWED_LIST_COUNT
@@ -331,6 +334,21 @@ impl Search<'_> {
             Some(count) if count > 0.0 => count - lists.len() as f32 * estimate_relative_fraction(),
             _ => 0.0,
         }
+    }
+
+    /// Returns whether the reranker rejects half of a few rows of `lists`, as it does after a large delete.
+    fn has_many_rejected_rows(&self, lists: &[u32]) -> bool {
+        const SAMPLE_LENGTH: usize = 4;
+        let (layer, mut slots) = (&self.tree.layers[0], Vec::new());
+        let get_first_entry = |&list: &u32| Some(layer.get_summary(list).iter_entries().next()?.0);
+        let entries = lists.iter().take(SAMPLE_LENGTH).filter_map(get_first_entry);
+        read_slots(
+            layer,
+            &SmallVec::<[u32; SAMPLE_LENGTH]>::from_iter(entries),
+            &mut slots,
+        );
+        slots.retain(|&slot| !self.reranker.is_allowed(slot));
+        2 * slots.len() >= SAMPLE_LENGTH
     }
 
     /// Chooses about `length` lists for the next round, and returns whether any were left.
