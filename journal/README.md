@@ -351,6 +351,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [28: an uncommitted entry of a failed member fenced the two others](bugs/fence-above-surviving-logs.md)
 - [Small deletes by filter reserve gigabytes of disk](bugs/filter-deletes-inflate-reserve.md)
 - [The recall of a filter that depends on the vectors was sometimes 0.94](bugs/filtered-recall-varies-with-model.md)
+- [The leader added a removed member again, as a learner](bugs/finished-addition-restores-removed-member.md)
 - [A first layout on index nodes above their memory alarm stopped all upserts](bugs/first-layout-stops-writes.md)
 - [The planner refused a repair that fitted](bugs/fitting-repair-is-refused.md)
 - [An import of row numbers into a `float16` collection could not be repeated](bugs/float16-npy-import-not-repeatable.md)

@@ -232,13 +232,7 @@ pub(crate) async fn change_membership(
             ChangeMembers::ReplaceAllVoters(voters.clone()),
         ]),
     };
-    let final_step = async {
-        let changed =
-            (consensus.raft).change_membership_if(change, false, require_membership(previous));
-        let log_id = changed.await.map_err(make_interrupted_error)?.log_id;
-        request_commit_flushes(&context, &voters, log_id).await;
-        Ok(())
-    };
+    let final_step = commit_final_entry(&context, &consensus, change, &voters, previous);
     run_change_step(&context, &consensus, is_own_removal, final_step).await?;
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
@@ -246,42 +240,59 @@ pub(crate) async fn change_membership(
 
 /// Finishes each interrupted addition while this node leads. The status lists the new voter from
 /// the joint entry on, so an operator cannot see that writes still need a quorum without it.
-pub(crate) async fn finish_additions(context: &Arc<Context>, consensus: &Arc<Consensus>) {
-    let find_added_url = |membership: &StoredMembership| {
-        let [first, .., last] = &membership.membership().get_joint_config()[..] else {
-            return None;
-        };
-        let added = last.difference(first).next()?;
-        let is_addition = membership.voter_ids().all(|voter| last.contains(&voter));
-        Some(
-            membership
-                .get_node(added)
-                .filter(|_| is_addition)?
-                .url
-                .clone(),
-        )
+pub(crate) async fn finish_additions(context: &Arc<Context>, consensus: &Consensus) {
+    let has_addition = |view: &ClusterView| {
+        let voter_sets = view.membership.membership().get_joint_config();
+        view.leader == Some(context.get_replica())
+            && matches!(&voter_sets[..], [earlier @ .., last]
+                if !earlier.is_empty() && earlier.iter().all(|set| set.is_subset(last)))
     };
     loop {
-        let has_addition = |view: &ClusterView| {
-            view.leader == Some(context.get_replica()) && find_added_url(&view.membership).is_some()
-        };
-        context.wait_for_view(has_addition).await;
-        // A running command finishes its own change.
-        drop(consensus.membership_change_lock.lock().await);
-        let url = find_added_url(&consensus.raft.metrics().borrow_watched().membership_config);
-        if let Some(url) = url {
-            let change = MembershipChange::Add { url };
-            let changed = Box::pin(change_membership(
-                context.clone(),
-                consensus.clone(),
-                change,
-            ));
-            if let Err(error) = changed.await {
-                tracing::warn!(%error, "cannot finish the addition of a member");
-            }
+        let joint = context.wait_for_view(has_addition).await.membership;
+        if let Err(error) = finish_addition(context, consensus, &joint).await {
+            tracing::warn!(%error, "cannot finish the addition of a member");
         }
         tokio::time::sleep(ADDITION_RETRY_INTERVAL).await;
     }
+}
+
+/// Appends the final entry of `joint`, unless a command has appended another membership.
+async fn finish_addition(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    joint: &StoredMembership,
+) -> Result<()> {
+    let _change_guard = consensus.membership_change_lock.lock().await;
+    if consensus
+        .raft
+        .metrics()
+        .borrow_watched()
+        .membership_config
+        .log_id()
+        != joint.log_id()
+    {
+        return Ok(());
+    }
+    let voters = BTreeSet::from_iter(joint.voter_ids());
+    let witness_check = check_proposed_voters(context, None, None).await?;
+    wait_for_live_quorum(context, consensus, &voters, None, &witness_check).await?;
+    let change = ChangeMembers::ReplaceAllVoters(voters.clone());
+    commit_final_entry(context, consensus, change, &voters, *joint.log_id()).await
+}
+
+/// Commits `change`, which leaves `voters`, after the membership entry `previous`.
+async fn commit_final_entry(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    change: ChangeMembers<ReplicaId, Member>,
+    voters: &BTreeSet<ReplicaId>,
+    previous: Option<LogId>,
+) -> Result<()> {
+    let changed =
+        (consensus.raft).change_membership_if(change, false, require_membership(previous));
+    let log_id = changed.await.map_err(make_interrupted_error)?.log_id;
+    request_commit_flushes(context, voters, log_id).await;
+    Ok(())
 }
 
 /// Returns the precondition that no membership entry follows `log_id`.

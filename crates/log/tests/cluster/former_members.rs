@@ -313,27 +313,42 @@ async fn a_leaving_leader_commits_writes_while_it_awaits_a_witness() {
 
 #[tokio::test]
 async fn an_addition_to_two_voters_needs_both_and_is_finished_by_the_next_leader() {
+    let (cluster, witness_index) = interrupt_addition_to_two_voters().await;
+    cluster.nodes.iter().for_each(Node::start);
+    cluster.wait_until_converged().await;
+    wait_for_final_entry(&cluster.nodes).await;
+    cluster.nodes[witness_index].stop();
+    cluster.nodes[2].upsert("without-witness").await;
+}
+
+#[tokio::test]
+async fn an_interrupted_addition_is_finished_without_asking_the_new_node() {
+    let (cluster, _) = interrupt_addition_to_two_voters().await;
+    let founders = &cluster.nodes[..2];
+    founders.iter().for_each(Node::start);
+    founders[0].upsert("after-restart").await;
+    wait_for_final_entry(founders).await;
+}
+
+async fn wait_for_final_entry(nodes: &[Node]) {
+    let is_final = |node: &Node| !node.get_log().has_joint_membership();
+    wait_until("the final entry", || nodes.iter().all(is_final)).await;
+}
+
+/// Returns three stopped nodes, and the index of the voter that lacks the joint entry which adds r2.
+async fn interrupt_addition_to_two_voters() -> (Cluster, usize) {
     // If any entry is appended between the delay and the command, the change does not begin.
     for _ in 0..20 {
         let (cluster, order) = start_with_learner_and_delayed_witness(2).await;
-        let [leader, witness, added] = [order[0], order[1], 2].map(|index| &cluster.nodes[index]);
+        let [leader, added] = [order[0], 2].map(|index| &cluster.nodes[index]);
         let log = leader.get_log();
         let result = tokio::time::timeout(OBSERVATION_PERIOD, log.add_member(added.get_url()));
         assert!(!matches!(result.await, Ok(Ok(()))));
         assert!(leader.try_upsert("unwitnessed").await.is_err());
-        if !added.get_log().has_joint_membership() {
-            continue;
+        if added.get_log().has_joint_membership() && log.has_joint_membership() {
+            cluster.nodes.iter().for_each(Node::stop);
+            return (cluster, order[1]);
         }
-        cluster.nodes.iter().for_each(Node::stop);
-        cluster.nodes.iter().for_each(Node::start);
-        cluster.wait_until_converged().await;
-        wait_until("the final entry", || {
-            (cluster.nodes.iter()).all(|node| !node.get_log().has_joint_membership())
-        })
-        .await;
-        witness.stop();
-        added.upsert("without-witness").await;
-        return;
     }
     panic!("the change never began");
 }
