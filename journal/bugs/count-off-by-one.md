@@ -48,10 +48,11 @@ and [compare every term and column byte with the rows](../../crates/index/src/at
 **A fifth examination**, by reading, covered the same code and the order of a lifetime's loads, and found no cause.
 
 **Change.** A count no longer uses columns. The index proposes a set of slots, and each is tested against its row at the watermark. So no stale, duplicate or wrong entry
-of an index can raise a count. Scoped text statistics use the same code. This does not show that the index caused the error. It excludes neither a count that is too low
+of an index can raise a count. The statistics of a scoped text search still trust columns, because every such search lists its scope. This does not show that the index caused the error. It excludes neither a count that is too low
 because the index lacks a row, nor an error in the row store's timestamps, nor one in the tester's record.
 
 **Cost.** A count of 750,000 of 1M rows took 164 ms of CPU instead of 19, and one of 62,500 took 18 ms instead of 3, on a busy machine.
+On two threads, a count of 1.35M rows with 40 attributes took 1.4 s instead of 30 ms, so it needs more than the clients' default `timeout_ms`.
 
 **Tests.** `a_count_includes_no_stale_or_duplicate_index_entry` gives a row a second entry with a wrong value, and counted 8,193 of 8,192 rows before.
 `tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of the workload on a node. It has never failed.

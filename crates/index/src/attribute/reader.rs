@@ -94,6 +94,17 @@ impl AttributeReader {
             reader: self,
         }
     }
+
+    /// Returns a superset of the rows that fail `filter`.
+    pub fn select_failures(&self, filter: &Filter) -> Candidates<'_> {
+        Candidates {
+            selection: self
+                .snapshot
+                .create_selector()
+                .select(filter.get_expression(), true),
+            reader: self,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default)]

@@ -10,9 +10,11 @@ use tidegate_store::{Slot, TableView};
 
 use super::ReadView;
 use super::parallel::{visit_chunks, visit_chunks_in_parallel};
+use crate::attribute::ColumnFilter;
+use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
 
-/// Fewer candidates are counted on the calling thread.
+/// Fewer candidates are counted on the calling thread, and are not worth a column.
 pub(super) const MIN_PARALLEL_COUNT: usize = 4_096;
 /// How many slots ahead the timestamps are prefetched.
 const PREFETCH_DISTANCE: usize = 32;
@@ -26,19 +28,23 @@ impl ReadView {
             return Ok(row_count);
         }
         let add_matches = |count: &mut usize, slots: Vec<Slot>| *count += slots.len();
-        Ok(self.visit_matches(filter, add_matches)?.iter().sum())
+        Ok(self.visit_matches(filter, false, add_matches)?.iter().sum())
     }
 
-    /// Returns the slots of the rows that pass `filter`, in no particular order.
+    /// Returns the slots of the rows that pass `filter`, in no particular order. Every text search with
+    /// a scope needs them, so it trusts the columns.
     pub(super) fn list_matches(&self, filter: &Filter) -> Result<Vec<Slot>> {
-        Ok(self.visit_matches(Some(filter), Vec::extend)?.concat())
+        Ok(self
+            .visit_matches(Some(filter), true, Vec::extend)?
+            .concat())
     }
 
     /// Passes the slots of the rows that pass `filter` to `visit`, with the state of one thread, and
-    /// returns the states.
+    /// returns the states. With `trusts_columns`, it skips the test of the rows that a column shows to pass.
     fn visit_matches<S: Default + Send>(
         &self,
         filter: Option<&Filter>,
+        trusts_columns: bool,
         visit: impl Fn(&mut S, Vec<Slot>) + Sync,
     ) -> Result<Vec<S>> {
         let table = self.get_table()?;
@@ -47,24 +53,34 @@ impl ReadView {
             table,
             filter,
             candidates: None,
+            doubtful_slots: None,
         };
         let mut max_count = table.get_slot_count() as usize;
-        if let Some((filter, reader)) = filter.zip(reader) {
+        if let (Some(filter), Some(reader), Some(indexes)) = (filter, &reader, self.get_indexes()) {
             let candidates = reader.select(filter);
             max_count = max_count.min(candidates.get_max_count());
             count.candidates = candidates.to_slot_set();
+            if trusts_columns && max_count >= MIN_PARALLEL_COUNT {
+                let failures = reader.select_failures(filter);
+                indexes
+                    .attributes
+                    .structure
+                    .record_row_tests(&failures, table.get_collection().id);
+                let tail = reader.get_tail().iter().copied().collect();
+                count.doubtful_slots = Some((failures.create_column_filter(), tail));
+            }
         }
         let slot_count = table.get_slot_count() as usize;
         if max_count < MIN_PARALLEL_COUNT {
             let (slots, mut state) = (count.list_candidates(0..slot_count as u32), S::default());
             visit_chunks(slots.len(), filter, |chunk| {
-                visit(&mut state, count.select_matches(&slots[chunk]));
+                visit(&mut state, count.select_matches(slots[chunk].to_vec()));
             })?;
             return Ok(vec![state]);
         }
         let visit_range = |state: &mut S, slots: Range<usize>| {
             let candidates = count.list_candidates(slots.start as u32..slots.end as u32);
-            visit(state, count.select_matches(&candidates));
+            visit(state, count.select_matches(candidates));
         };
         Ok(visit_chunks_in_parallel(
             slot_count,
@@ -80,6 +96,9 @@ struct Count<'a> {
     filter: Option<&'a Filter>,
     /// A superset of the matching rows, if there is one.
     candidates: Option<SlotSet>,
+    /// Columns that pass the rows that can fail the filter, and the rows that the columns may lack.
+    /// All other rows match, so their attributes need not be parsed.
+    doubtful_slots: Option<(ColumnFilter<'a>, SlotSet)>,
 }
 
 impl Count<'_> {
@@ -90,14 +109,25 @@ impl Count<'_> {
         }
     }
 
-    fn select_matches(&self, slots: &[Slot]) -> Vec<Slot> {
-        if self.filter.is_none() {
-            return self.select_visible_slots(slots);
+    fn select_matches(&self, mut slots: Vec<Slot>) -> Vec<Slot> {
+        let Some(filter) = self.filter else {
+            return self.select_visible_slots(&slots);
+        };
+        let mut certain_slots = Vec::new();
+        if let Some((columns, tail)) = &self.doubtful_slots {
+            let mut can_fail = vec![true; slots.len()];
+            columns.test_slots(&slots, &mut can_fail);
+            let mut can_fail = can_fail.into_iter();
+            let is_certain =
+                |slot: &mut Slot| can_fail.next() == Some(false) && !tail.contains(*slot);
+            certain_slots = slots.extract_if(.., is_certain).collect();
         }
         let rows = self
             .table
-            .read_matching_rows(slots.iter().copied(), self.filter);
-        rows.map(|(slot, _)| slot).collect()
+            .read_matching_rows(slots.into_iter(), Some(filter));
+        let mut matches = self.select_visible_slots(&certain_slots);
+        matches.extend(rows.map(|(slot, _)| slot));
+        matches
     }
 
     fn select_visible_slots(&self, slots: &[Slot]) -> Vec<Slot> {
