@@ -98,6 +98,25 @@ def test_large_add_with_an_unknown_outcome_applies_once(
     assert session.count(collection, consistency="strong", timeout_ms=TIMEOUT_MS).count == 0
 
 
+@pytest.mark.parametrize("code", [ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED])
+def test_first_add_that_fails_as_one_write_is_sent_in_batches(
+    session: Session, monkeypatch: pytest.MonkeyPatch, code: ErrorCode
+) -> None:
+    timeouts = []
+
+    def fail_upsert(*_: object, timeout_ms: int) -> None:
+        timeouts.append(timeout_ms)
+        error = TidegateError(code, "scripted")
+        error.request_id = _create_uuid7()
+        raise error
+
+    monkeypatch.setattr(session, "upsert", fail_upsert)
+    embedding = DeterministicFakeEmbedding(size=2)
+    store = TidegateVectorStore(embedding, f"new-{code.value}", session=session)
+    ids = store.add_texts(["x" * 60_000] * 20, batch_timeout_ms=600_000)
+    assert (len(store.get_by_ids(ids)), timeouts) == (20, [60_000])
+
+
 def test_delete_reports_the_missing_collection_of_a_condition(
     session: Session, collection: str
 ) -> None:

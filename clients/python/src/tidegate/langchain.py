@@ -34,7 +34,7 @@ from tidegate import (
 from tidegate._bulk_load import BATCH_BYTES, PartialLoadError
 from tidegate._call import MAX_REQUEST_BYTES
 from tidegate._encoding import check_id_sequence, check_order, convert_ids
-from tidegate._errors import create_argument_error
+from tidegate._errors import RETRYABLE_CODES, create_argument_error
 from tidegate._json import encode_attribute_rows
 
 SearchMode: TypeAlias = Literal["vector", "text", "hybrid"]
@@ -45,6 +45,8 @@ _IDS_PER_REQUEST = 10_000
 _IDS_PER_GET = 3000
 """This many rows of the largest size fit one response."""
 _BATCH_TIMEOUT_MS = 60_000
+_LARGE_WRITE_TIMEOUT_MS = 60_000
+"""Leaves time to ask for the outcome before the `request_id` expires."""
 _MAX_WRITE_BYTES = MAX_REQUEST_BYTES - (256 << 10)
 """Leaves room for the options, and for the field headers of `_IDS_PER_REQUEST` rows."""
 _UNSATISFIABLE_CONDITIONS = {"outcome-query": 2**64 - 1}
@@ -256,21 +258,28 @@ class TidegateVectorStore(VectorStore):
         batches = (texts[start : start + batch_size] for start in range(0, len(texts), batch_size))
         vectors = np.concatenate([self._embedding.embed_documents(batch) for batch in batches])
 
+        byte_count = _measure_rows(row_ids, vectors.size, attributes)
+        is_single_write = len(row_ids) <= _IDS_PER_REQUEST and byte_count <= _MAX_WRITE_BYTES
+        is_large = byte_count > BATCH_BYTES
+        timeout_ms = (
+            min(batch_timeout_ms, _LARGE_WRITE_TIMEOUT_MS) if is_large else batch_timeout_ms
+        )
+
         def load_rows() -> list[str]:
-            if len(row_ids) <= _IDS_PER_REQUEST and (
-                (byte_count := _measure_rows(row_ids, vectors.size, attributes)) <= _MAX_WRITE_BYTES
-            ):
+            nonlocal is_single_write
+            if is_single_write:
                 try:
                     session.upsert(
-                        self.collection, row_ids, vectors, attributes, timeout_ms=batch_timeout_ms
+                        self.collection, row_ids, vectors, attributes, timeout_ms=timeout_ms
                     )
                     return row_ids
                 except TidegateError as error:
-                    if error.code != ErrorCode.OUTCOME_UNKNOWN or byte_count <= BATCH_BYTES:
+                    if not is_large or error.code not in RETRYABLE_CODES:
                         raise
-                    # The link may be too slow for the write, but not for batches.
                     if self._resolve_outcome(session, error, batch_timeout_ms):
                         return row_ids
+                # The link or the node may be too slow for the write, but not for batches.
+                is_single_write = False
             try:
                 session.bulk_load(
                     self.collection,
@@ -295,6 +304,8 @@ class TidegateVectorStore(VectorStore):
 
     def _resolve_outcome(self, session: Session, error: TidegateError, timeout_ms: int) -> bool:
         """Return whether the write that got `error` has applied. If not, it never will."""
+        if error.code != ErrorCode.OUTCOME_UNKNOWN:
+            return False
         try:
             session.write(
                 self.collection,
@@ -303,7 +314,7 @@ class TidegateVectorStore(VectorStore):
                 timeout_ms=timeout_ms,
             )
         except TidegateError as query_error:
-            if query_error.code != ErrorCode.FAILED_PRECONDITION:
+            if query_error.code not in (ErrorCode.FAILED_PRECONDITION, ErrorCode.NOT_FOUND):
                 raise error from query_error
             return False
         return True
