@@ -58,6 +58,44 @@ fn searches_near_a_deleted_topic_keep_their_recall() {
 }
 
 #[test]
+fn searches_under_dot_keep_their_recall_after_their_hits_are_deleted_or_shortened() {
+    const UNCHANGED_ROW_COUNT: usize = 8000;
+    let rng = &mut SmallRng::seed_from_u64(2);
+    let mut generate_scaled_rows = |topics: std::ops::Range<usize>, count| {
+        let mut rows = generate_rows(rng, topics.cycle().take(count), 0.6);
+        for row in rows.values.chunks_mut(DIMENSION) {
+            let exponent: f32 = (0..12).map(|_| rng.random_range(-0.25..0.25)).sum();
+            row.iter_mut().for_each(|value| *value *= exponent.exp());
+        }
+        rows
+    };
+    let mut rows = generate_scaled_rows(0..40, UNCHANGED_ROW_COUNT);
+    let changed_rows = generate_scaled_rows(40..80, UNCHANGED_ROW_COUNT);
+    rows.values.extend(changed_rows.values);
+    let mut fixture = Fixture::train(Metric::Dot, rows);
+    let (trained_rows, layout) = (
+        fixture.rows.clone(),
+        Arc::clone(fixture.prober.get_layout()),
+    );
+    let mut recalls = Vec::new();
+    for (kept_row_count, scale) in [(100, 1.0), (600, 1.0), (UNCHANGED_ROW_COUNT, 0.4)] {
+        fixture.prober = Prober::new(Arc::clone(&layout));
+        fixture.rows = trained_rows.clone();
+        fixture.row_shards = assign_rows(&layout, fixture.collection, &fixture.rows);
+        fixture.run_searches(&generate_scaled_rows(0..80, 2000), None);
+
+        let values = &mut fixture.rows.values;
+        values.truncate((UNCHANGED_ROW_COUNT + kept_row_count) * DIMENSION);
+        let kept_values = values[UNCHANGED_ROW_COUNT * DIMENSION..].iter_mut();
+        kept_values.for_each(|value| *value *= scale);
+        fixture.row_shards = assign_rows(&layout, fixture.collection, &fixture.rows);
+        let queries = generate_scaled_rows(40..80, 300);
+        recalls.push(fixture.run_searches(&queries, None).1);
+    }
+    assert!(recalls.iter().all(|&recall| recall >= 0.98), "{recalls:?}");
+}
+
+#[test]
 fn a_filter_does_not_inherit_the_limit_of_another() {
     const TOPIC_COUNT: usize = 8;
     const NOISE: f32 = 1.6;
