@@ -16,7 +16,7 @@ and the overwrite of that row could get `OVERLOADED`. Its deletion restarted the
 | A save | Is skipped, because a loaded index would not know the row |
 | A replica's backup, or the snapshot of a shard | Fails with `UNAVAILABLE` |
 
-**Limit.** A log node [still waits](damaged-row-restarts-sharded-log-node.md) to place such a row on a shard. Each read of a damaged field scans the table for its row.
+**Limit.** A log node [cannot](damaged-row-restarts-sharded-log-node.md) place such a row on a shard. Each read of a damaged field scans the table for its row.
 
 **Cost.** Searches in that collection fail until the row is overwritten or deleted, even those far from it. If the row becomes readable again, searches score it, and the indexes stay unsaved, until a restart.
 

@@ -77,7 +77,7 @@ impl Sources {
         &mut self,
         request: PullChangesRequest,
     ) -> Result<PullChangesResponse> {
-        if !self.backoff.is_zero() {
+        if request.cursor == 0 && !self.backoff.is_zero() {
             sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         }
         // For an empty copy, a probe would start a snapshot.
@@ -100,7 +100,10 @@ impl Sources {
         });
         match &result {
             Ok(response) => {
-                self.backoff = Duration::ZERO;
+                // A snapshot can fail at the same page each time.
+                if response.snapshot.is_none() || !response.has_more {
+                    self.backoff = Duration::ZERO;
+                }
                 if response.timestamp != 0 {
                     self.timeout_count = 0;
                 }

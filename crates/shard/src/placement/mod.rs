@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use tidegate_core::RowKey;
 use tidegate_placement::{HubDetector, Neighborhoods, RowShards, ShardDistance, hash_id};
 use tidegate_store::TableView;
+use tidegate_store::disk::try_background_read;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::training::{MAX_OVERLAP_FACTOR, count_sample_rows};
@@ -199,7 +200,7 @@ pub(crate) fn count_min_training_rows(policy: PlacementPolicy, shard_count: u32)
     }
 }
 
-/// Returns the vectors of up to `row_limit` random rows, in random order.
+/// Returns the vectors of up to `row_limit` random rows, in random order. It skips damaged vectors.
 fn read_sample(table: TableView<'_>, row_limit: usize) -> Vec<f32> {
     let start = RowKey(xxh3_64_with_seed(&[], table.get_timestamp().0));
     let wrapped_rows = table.scan_by_key(RowKey(0)).take_while(|row| row.0 < start);
@@ -209,8 +210,10 @@ fn read_sample(table: TableView<'_>, row_limit: usize) -> Vec<f32> {
         .map(|row| row.1);
     let dimension = table.get_collection().settings.dimension;
     let mut sample = Vec::with_capacity(row_limit.min(table.get_row_count()) * dimension);
-    for (_, row) in table.read_rows_with_vectors(slots.take(row_limit)) {
-        sample.extend_from_slice(&row.vector.read());
+    let rows = table.read_rows_with_vectors(slots);
+    let vectors = rows.filter_map(|(_, row)| try_background_read(|| row.vector.read()).ok());
+    for vector in vectors.take(row_limit) {
+        sample.extend_from_slice(&vector);
     }
     sample
 }

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use tidegate_core::CollectionId;
 use tidegate_kernels::{SegmentedArray, prefetch};
 use tidegate_placement::RowShards;
+use tidegate_store::disk::{DamagedRow, try_background_read};
 use tidegate_store::{ChangeBatch, Row, Slot, Snapshot, TableView};
 
 use crate::{Layout, MAX_SHARD_COUNT};
@@ -87,7 +88,8 @@ impl LayoutAssignment {
             tasks.par_iter().for_each(|(table, assignment, slots)| {
                 slots.par_chunks(ROWS_PER_TASK).for_each(|slots| {
                     for (slot, row) in assignment.read_rows(*table, slots.iter().copied()) {
-                        assignment.assign_row(slot, &row);
+                        // The first use repeats a failed assignment.
+                        let _ = assignment.assign_row(slot, &row);
                     }
                 });
             });
@@ -120,8 +122,8 @@ impl TableAssignment {
 
     /// Returns the shards of `row`, which is in `slot`.
     #[inline]
-    pub fn get_shards(&self, slot: Slot, row: &Row<'_>) -> RowShards {
-        load_shards(self.get_entry(slot)).unwrap_or_else(|| self.assign_row(slot, row))
+    pub fn get_shards(&self, slot: Slot, row: &Row<'_>) -> Result<RowShards, DamagedRow> {
+        load_shards(self.get_entry(slot)).map_or_else(|| self.assign_row(slot, row), Ok)
     }
 
     /// Returns each slot of the block `index` with its shards.
@@ -131,15 +133,17 @@ impl TableAssignment {
         (index * SLOTS_PER_BLOCK..).map(Slot).zip(shards)
     }
 
-    /// Computes and records the shards of `row`, which is in `slot`.
+    /// Computes and records the shards of `row`, which is in `slot`. Fails if that needs a damaged
+    /// vector that no peer has.
     #[inline]
-    pub fn assign_row(&self, slot: Slot, row: &Row<'_>) -> RowShards {
-        let shards = self
-            .layout
-            .assign_row(self.collection, row.id, || row.vector.read());
+    pub fn assign_row(&self, slot: Slot, row: &Row<'_>) -> Result<RowShards, DamagedRow> {
+        let shards = try_background_read(|| {
+            self.layout
+                .assign_row(self.collection, row.id, || row.vector.read())
+        })?;
         self.get_entry(slot)
             .store(shards.to_bits(), Ordering::Relaxed);
-        shards
+        Ok(shards)
     }
 
     /// Returns the rows in `slots`, prefetching what [`assign_row`](Self::assign_row) reads.

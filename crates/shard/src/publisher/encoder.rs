@@ -6,6 +6,7 @@ use serde::Serialize;
 use tidegate_core::{RowKey, Timestamp};
 use tidegate_placement::RowShards;
 use tidegate_store::difference::append_record;
+use tidegate_store::disk::DamagedRow;
 use tidegate_store::{
     CatalogChange, ChangeBatch, Effect, ResolvedChange, Row, Snapshot, Subscription, TableChanges,
     TableView,
@@ -126,7 +127,11 @@ impl Encoder {
                     collection,
                     effect: Effect::Delete(row.id),
                 };
-                encoder.add_row_change(assignment.get_shards(slot, &row), &row, &change);
+                match assignment.get_shards(slot, &row) {
+                    Ok(shards) => encoder.add_row_change(shards, &row, &change),
+                    // A snapshot removes the row from the copies without knowing its shards.
+                    Err(DamagedRow) => encoder.abandon_segment(),
+                }
             }
         };
         for (slot, row) in table.read_rows_with_vectors(changes.inserted.iter().copied()) {
@@ -134,7 +139,9 @@ impl Encoder {
             if self.is_incomplete {
                 break;
             }
-            let shards = assignment.get_shards(slot, &row);
+            let Ok(shards) = assignment.get_shards(slot, &row) else {
+                return self.abandon_segment();
+            };
             row.visit_change(collection, |change| {
                 self.add_row_change(shards, &row, change)
             });
@@ -187,7 +194,10 @@ impl Encoder {
                 key,
                 collection: changes.collection,
                 timestamp: row.commit_timestamp,
-                shards: (!is_ambiguous).then(|| assignment.get_shards(slot, &row)),
+                shards: assignment
+                    .get_shards(slot, &row)
+                    .ok()
+                    .filter(|_| !is_ambiguous),
                 sketch: self
                     .sketch_encoder
                     .encode_vector(&neighborhoods.projection, &row.vector.read()),

@@ -135,7 +135,7 @@ impl SnapshotReader {
     /// reader must be dropped.
     pub fn read_page(&mut self, page_bytes: usize) -> Result<PullChangesResponse, DamagedRow> {
         if self.listing_position.0 < self.tables.len() {
-            self.list_rows();
+            self.list_rows()?;
             return Ok(self.create_response(SnapshotPage::default()));
         }
         let snapshot_timestamp = self.snapshot.get_timestamp();
@@ -216,7 +216,7 @@ impl SnapshotReader {
         }
     }
 
-    fn list_rows(&mut self) {
+    fn list_rows(&mut self) -> Result<(), DamagedRow> {
         let deadline = Instant::now() + MAX_LISTING_DURATION;
         while let Some(table) = self.tables.get(self.listing_position.0) {
             let (table_index, step) = self.listing_position;
@@ -226,7 +226,7 @@ impl SnapshotReader {
                 continue;
             }
             if Instant::now() >= deadline {
-                return;
+                return Ok(());
             }
             // Each shard starts elsewhere, so concurrent readers share the work of assigning rows.
             let offset =
@@ -234,14 +234,15 @@ impl SnapshotReader {
             self.list_slots(
                 table_index,
                 (offset as u32 + step) % step_count * BLOCKS_PER_STEP,
-            );
+            )?;
             self.listing_position.1 += 1;
         }
         self.rows.sort_unstable();
+        Ok(())
     }
 
     /// Lists the shard's rows among the slots of one step.
-    fn list_slots(&mut self, table_index: usize, first_block: u32) {
+    fn list_slots(&mut self, table_index: usize, first_block: u32) -> Result<(), DamagedRow> {
         let ListedTable {
             collection,
             assignment,
@@ -266,7 +267,7 @@ impl SnapshotReader {
             }
         }
         for (slot, row) in assignment.read_rows(table, unassigned_slots.into_iter()) {
-            let shards = assignment.assign_row(slot, &row);
+            let shards = assignment.assign_row(slot, &row)?;
             if shards.contains(self.shard) {
                 shard_slots.push((slot, shards.get_home()));
             }
@@ -291,6 +292,7 @@ impl SnapshotReader {
                     slot,
                 })
             }));
+        Ok(())
     }
 }
 

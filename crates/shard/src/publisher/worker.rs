@@ -187,7 +187,7 @@ impl Worker {
             match segment {
                 Some(segment) => stream.ring.push(segment, capacity_bytes, catch_up),
                 None => {
-                    tracing::info!(%timestamp, "changes exceed the ring; copies will take snapshots");
+                    tracing::info!(%timestamp, "changes exceed the ring or include a damaged row; copies will take snapshots");
                     stream.ring = Ring::new(timestamp);
                 }
             }
