@@ -16,15 +16,18 @@ use crate::context::Context;
 use crate::raft_types::StoredMembership;
 use crate::state_machine::get_checkpoint_state;
 use crate::transport::Peer;
+use crate::view::ClusterView;
 
 pub(crate) fn is_only_voter(context: &Context, membership: &StoredMembership) -> bool {
     membership.voter_ids().eq([context.get_replica()])
 }
 
 impl ReplicatedLog {
-    /// Returns whether another voter exists, from which a damaged row can be expected.
-    pub fn has_other_voter(&self) -> bool {
-        let view = self.context.view.borrow();
+    /// Returns whether another voter exists, from which a damaged row can be expected. It waits
+    /// until the members are known, which is after the replay of a start.
+    pub async fn has_other_voter(&self) -> bool {
+        let has_members = |view: &ClusterView| view.membership.nodes().next().is_some();
+        let view = self.context.wait_for_view(has_members).await;
         (view.membership.voter_ids()).any(|voter| voter != self.context.get_replica())
     }
 

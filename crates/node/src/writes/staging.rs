@@ -10,8 +10,8 @@ use tidegate_core::command::{CommandOutcome, Condition, Operation, RowChanges, S
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use tidegate_filter::Filter;
-use tidegate_store::Snapshot;
 use tidegate_store::disk::{DamagedRow, get_mapped_bytes};
+use tokio::time::timeout_at;
 
 use super::admission::{MAX_UNCOUNTED_COST, wait_for_admission};
 use super::{
@@ -74,8 +74,9 @@ impl LogNode {
                 };
                 updated_bytes =
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
+                drop(snapshot);
                 if !(changes.base.updates.is_empty() && changes.conditional_deletes.is_empty())
-                    && let Err(error) = self.verify_changed_rows(snapshot, write).await
+                    && let Err(error) = self.verify_changed_rows(write).await
                 {
                     return self.commit_refusal(write, error).await;
                 }
@@ -112,11 +113,16 @@ impl LogNode {
 
     /// Refuses `write` if it needs a damaged row that no peer can repair. In the log, it would block
     /// every later write.
-    async fn verify_changed_rows(&self, snapshot: Snapshot, write: &PreparedWrite) -> Result<()> {
-        if get_mapped_bytes() == 0 || self.replica.log.has_other_voter() || self.is_repeat(write) {
+    async fn verify_changed_rows(&self, write: &PreparedWrite) -> Result<()> {
+        if get_mapped_bytes() == 0 || self.is_repeat(write) {
             return Ok(());
         }
-        let encoded = write.command.clone();
+        let has_other_voter = timeout_at(write.deadline.into(), self.replica.log.has_other_voter());
+        let message = "the write was not applied: the node was starting for its whole timeout_ms";
+        if (has_other_voter.await).map_err(|_| Error::unavailable(message))? {
+            return Ok(());
+        }
+        let (encoded, snapshot) = (write.command.clone(), self.replica.store.pin_latest());
         let verify_rows = move || {
             let command = Command::decode(&encoded)?;
             let Operation::ChangeRows { changes, .. } = &command.operation else {
