@@ -9,7 +9,7 @@ In the replay, a delete by `{"status": {"$ne": "active"}}` matched that row. A l
 
 That left filters on the lost string itself, which an independent developer (a model) then fixed. In its script, a replay deleted a confirmed row and refused a later write.
 Before a single node publishes a write for which a filter matched a long string, it stores the hashes of those row versions in `rows/TIMESTAMP.result`. It also stores that an updated row was too large.
-In the replay, a row with a placeholder matches only if that file lists it. Most writes need no file, because none means "no match" after the timestamp in `rows/results-start`.
+In the replay, a row with a placeholder matches only if that file lists it. Most writes need no file, because none means "no match" after the start of the recording. [A list](lost-result-file-reads-as-no-match.md) tells that from a lost file.
 
 | Option | Assessment |
 |---|---|
@@ -20,7 +20,7 @@ In the replay, a row with a placeholder matches only if that file lists it. Most
 **Limit.** The first result is unknown if its file could not be written or read, if an earlier build applied the write, or if the cluster had another voter at that time. The node then logs each write that tests a lost string
 or updates its row, and after it every write with a condition, an update, a filter or a scope. A restart during the replay forgets the reports of the writes that only follow.
 
-**Cost.** Such a write takes two more flushes on the apply thread, and 64 KiB of the checkpoint interval. Neither was measured.
+**Cost.** Such a write takes four more flushes on the apply thread, and 64 KiB of the checkpoint interval. Neither was measured.
 
 **Test.** `a_replay_over_a_placeholder_has_the_first_results`, `a_replay_logs_a_write_whose_result_file_is_unwritten_or_damaged`, `a_placeholder_replaces_only_the_damaged_string`,
 and `tests/known_bugs/fixed/placeholder_replay_changes_results.py`.

@@ -14,6 +14,7 @@ use tidegate_filter::{Condition, Expression, Filter, Scalar, Scope};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Row;
+use crate::disk::try_background_read;
 
 /// The cost of reading long attributes from a disk, together with those of other rows.
 const RECORD_READ_COST: Duration = Duration::from_micros(5);
@@ -86,12 +87,14 @@ impl FilterMatcher {
     fn test_long_strings(&self, row: Row<'_>, test: impl FnOnce(&str) -> bool) -> bool {
         // Result files hold these keys, so the hash must not change.
         let key = xxh3_64_with_seed(row.id.as_bytes(), row.commit_timestamp.0);
-        if let Some(keys) = self.first_matches.get()
-            && row.has_placeholder_string()
-        {
-            return keys.contains(&key);
-        }
-        let is_match = test(&row.attributes.read());
+        let attributes = match self.first_matches.get() {
+            None => row.attributes.read(),
+            Some(keys) => match try_background_read(|| row.attributes.read()) {
+                Ok(attributes) if !row.has_placeholder_string() => attributes,
+                _ => return keys.contains(&key),
+            },
+        };
+        let is_match = test(&attributes);
         if is_match {
             self.long_matches.lock().push(key);
         }
@@ -102,7 +105,7 @@ impl FilterMatcher {
         std::mem::take(&mut self.long_matches.lock())
     }
 
-    /// Makes a row with a placeholder string match if it is in `keys`, which
+    /// Makes a row with a damaged string or a placeholder match if it is in `keys`, which
     /// [`Self::take_long_matches`] returned before the string was lost.
     pub fn set_first_matches(&self, keys: Vec<u64>) {
         self.first_matches.get_or_init(|| HashSet::from_iter(keys));

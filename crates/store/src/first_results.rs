@@ -3,16 +3,21 @@
 //! A single node has no other copy of a damaged string, and replays its log over a
 //! [placeholder](crate::verification). So it stores `TIMESTAMP.result` before it publishes a write for
 //! which a filter has matched a long string, or an updated row was too large. A write without such a file
-//! had neither, if it is later than the timestamp in `results-start`. Checkpoints remove the files.
+//! had neither, if the [`Coverage`] includes it. Checkpoints remove the files.
+//!
+//! A replay precedes the indexes, so a delete by filter can read a damaged string that it did not need
+//! at first. Up to the timestamp in `results-end`, the files spare it the placeholder too.
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::{fs, io, mem};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ErrorCode, Timestamp};
 
+use crate::Store;
 use crate::file::{FileFormat, read_file, sync_directory, write_file};
 use crate::write::LongMatches;
 
@@ -21,7 +26,11 @@ const FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 const RESULT_SUFFIX: &str = ".result";
-const START_FILE_NAME: &str = "results-start";
+/// A build that records no results takes this for an obsolete checkpoint file, and removes it at its
+/// start. So its writes are never covered.
+pub(crate) const COVERAGE_FILE_NAME: &str = "ffffffffffffffffffffffffffffffff.inventory";
+/// Holds the timestamp of an applied command, twice. It is not flushed, so it can be old or invalid.
+const END_FILE_NAME: &str = "results-end";
 
 /// The variant order is part of the stored format.
 #[derive(Serialize, Deserialize)]
@@ -31,10 +40,23 @@ pub(crate) enum FirstResult {
     RowsTooLarge,
 }
 
+/// The commands that have a file if they need one.
+#[derive(Serialize, Deserialize)]
+struct Coverage {
+    /// They are later than this.
+    start_timestamp: Timestamp,
+    /// Those that have a file, so that a start detects its loss.
+    result_timestamps: BTreeSet<Timestamp>,
+}
+
 #[derive(Default)]
 pub(crate) struct FirstResults {
-    /// The files cover the commands after this timestamp.
-    start_timestamp: Option<Timestamp>,
+    coverage: Option<Coverage>,
+    is_replay_over: bool,
+    /// An earlier process has applied the commands up to this timestamp, and stored their results.
+    end_timestamp: Timestamp,
+    /// The last delete by filter of the current batch that is later than `end_timestamp`.
+    unsaved_end_timestamp: Option<Timestamp>,
     /// The loaded results that the replay has not reached.
     loaded: BTreeMap<Timestamp, FirstResult>,
     unsaved: Vec<(Timestamp, FirstResult)>,
@@ -54,33 +76,84 @@ fn write_value(path: &Path, value: &impl Serialize) -> io::Result<()> {
     write_file(path, FORMAT, &bytes).map(drop)
 }
 
+fn read_end_timestamp(directory: &Path) -> Option<Timestamp> {
+    let bytes = fs::read(directory.join(END_FILE_NAME)).ok()?;
+    let [timestamp, copy]: [Timestamp; 2] = postcard::from_bytes(&bytes).ok()?;
+    (timestamp == copy).then_some(timestamp)
+}
+
+fn write_end_timestamp(directory: &Path, timestamp: Timestamp) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(&[timestamp; 2]).map_err(io::Error::other)?;
+    // Truncating the file would make some file systems flush it.
+    let mut options = fs::File::options();
+    options.write(true).create(true).truncate(false);
+    (options.open(directory.join(END_FILE_NAME))?).write_all(&bytes)
+}
+
+fn remove_coverage(directory: &Path) -> io::Result<()> {
+    let path = directory.join(COVERAGE_FILE_NAME);
+    if fs::exists(&path)? {
+        fs::remove_file(path)?;
+    }
+    sync_directory(directory)
+}
+
+fn get_result_path(directory: &Path, timestamp: Timestamp) -> PathBuf {
+    directory.join(format!("{}{RESULT_SUFFIX}", timestamp.0))
+}
+
 impl FirstResults {
-    pub fn load(directory: &Path) -> io::Result<Self> {
-        let mut results = Self::default();
-        for entry in fs::read_dir(directory)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            if name == START_FILE_NAME {
-                results.start_timestamp = Some(read_value(&entry.path())?);
-            } else if let Some(timestamp) = name.to_str().and_then(parse_result_name) {
-                results.loaded.insert(timestamp, read_value(&entry.path())?);
+    /// Loads the results after `checkpoint_timestamp`. After a failure, the files cover no earlier command.
+    pub fn load(directory: &Path, checkpoint_timestamp: Timestamp) -> io::Result<Self> {
+        Self::read_files(directory, checkpoint_timestamp)
+            .or_else(|error| remove_coverage(directory).and(Err(error)))
+    }
+
+    fn read_files(directory: &Path, checkpoint_timestamp: Timestamp) -> io::Result<Self> {
+        let (mut results, path) = (Self::default(), directory.join(COVERAGE_FILE_NAME));
+        if !fs::exists(&path)? {
+            return Ok(results);
+        }
+        let coverage: Coverage = read_value(&path)?;
+        for &timestamp in &coverage.result_timestamps {
+            if timestamp > checkpoint_timestamp {
+                let result = read_value(&get_result_path(directory, timestamp))?;
+                results.loaded.insert(timestamp, result);
             }
         }
+        results.coverage = Some(coverage);
+        results.end_timestamp = read_end_timestamp(directory).unwrap_or_default();
         Ok(results)
     }
 
     /// Declares that no earlier process has applied a command after `timestamp`.
     pub fn start_recording(&mut self, directory: &Path, timestamp: Timestamp) -> io::Result<()> {
-        if self.start_timestamp.is_none() {
-            write_value(&directory.join(START_FILE_NAME), &timestamp)?;
-            self.start_timestamp = Some(timestamp);
+        (self.is_replay_over, self.end_timestamp) = (true, Timestamp::ZERO);
+        self.loaded.clear();
+        if self.coverage.is_none() {
+            let coverage = Coverage {
+                start_timestamp: timestamp,
+                result_timestamps: BTreeSet::new(),
+            };
+            write_value(&directory.join(COVERAGE_FILE_NAME), &coverage)?;
+            self.coverage = Some(coverage);
         }
         Ok(())
     }
 
+    /// Returns whether [`Self::start_recording`] has been called.
+    pub fn is_replay_over(&self) -> bool {
+        self.is_replay_over
+    }
+
     /// Returns whether the command at `timestamp` has a file if it needs one.
     pub fn covers_timestamp(&self, timestamp: Timestamp) -> bool {
-        self.start_timestamp.is_some_and(|start| start < timestamp)
+        (self.coverage.as_ref()).is_some_and(|coverage| coverage.start_timestamp < timestamp)
+    }
+
+    /// Returns whether the command at `timestamp` is covered, and is known to have had a first result.
+    pub fn is_replayed(&self, timestamp: Timestamp) -> bool {
+        timestamp <= self.end_timestamp && self.covers_timestamp(timestamp)
     }
 
     pub fn take_result(&mut self, timestamp: Timestamp) -> Option<FirstResult> {
@@ -91,19 +164,47 @@ impl FirstResults {
         self.unsaved.push((timestamp, result));
     }
 
+    pub fn record_filter_delete(&mut self, timestamp: Timestamp) {
+        self.unsaved_end_timestamp = (timestamp > self.end_timestamp).then_some(timestamp);
+    }
+
     /// Stores the added results durably. After a failure, the files cover no earlier command.
-    pub fn save_results(&mut self, directory: &Path) -> io::Result<()> {
-        let save_result = |(timestamp, result): &(Timestamp, FirstResult)| {
-            let name = format!("{}{RESULT_SUFFIX}", timestamp.0);
-            write_value(&directory.join(name), result)
+    pub fn save_results(&mut self, directory: &Path, store: &Store) -> io::Result<()> {
+        let (results, end_timestamp) = (
+            mem::take(&mut self.unsaved),
+            self.unsaved_end_timestamp.take(),
+        );
+        let Some(coverage) = &mut self.coverage else {
+            return Ok(());
         };
-        let result = mem::take(&mut self.unsaved)
-            .iter()
-            .try_for_each(save_result);
-        if result.is_err() && self.start_timestamp.take().is_some() {
-            fs::remove_file(directory.join(START_FILE_NAME))?;
-            sync_directory(directory)?;
+        if !results.is_empty()
+            && let Err(error) = coverage.write_results(directory, &results, store)
+        {
+            self.coverage = None;
+            return remove_coverage(directory).and(Err(error));
         }
-        result
+        if let Some(timestamp) = end_timestamp {
+            // Without the file, a replay that reads a damaged string needs a placeholder.
+            let _ = write_end_timestamp(directory, timestamp);
+        }
+        Ok(())
+    }
+}
+
+impl Coverage {
+    /// Writes the files of `results`, and then lists them in place of those that `store` has checkpointed.
+    fn write_results(
+        &mut self,
+        directory: &Path,
+        results: &[(Timestamp, FirstResult)],
+        store: &Store,
+    ) -> io::Result<()> {
+        let checkpoint_timestamp = store.get_checkpoint().map(|current| current.timestamp);
+        (self.result_timestamps).retain(|&timestamp| Some(timestamp) > checkpoint_timestamp);
+        for (timestamp, result) in results {
+            write_value(&get_result_path(directory, *timestamp), result)?;
+            self.result_timestamps.insert(*timestamp);
+        }
+        write_value(&directory.join(COVERAGE_FILE_NAME), self)
     }
 }

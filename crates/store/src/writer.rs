@@ -35,7 +35,8 @@ impl StoreWriter {
         mut state: State,
         checkpointer: Option<Checkpointer>,
     ) -> Self {
-        match store.get_directory().map(FirstResults::load) {
+        let load_results = |directory| FirstResults::load(directory, state.timestamp);
+        match store.get_directory().map(load_results) {
             Some(Ok(results)) => state.first_results = results,
             Some(Err(error)) => tracing::warn!(%error, "cannot read the first results of writes"),
             None => {}
@@ -86,7 +87,8 @@ impl StoreWriter {
     /// applied timestamp to `proposed`. Snapshots see the batch only when all of it is applied.
     /// From cluster version 2, timestamps that lead `proposed` keep advancing at nearly its rate.
     ///
-    /// The call writes to the disk only for a sole member's write that long strings have decided; see
+    /// The call writes to the disk only for a sole member's delete by filter, or write that long strings
+    /// have decided; see
     /// [`take_throttle_delay`](Self::take_throttle_delay).
     pub fn apply_commands(
         &mut self,
@@ -100,7 +102,10 @@ impl StoreWriter {
             self.state
                 .apply_batch(proposed, commands, &self.store.registry, on_success);
         if let Some(directory) = self.store.get_directory()
-            && let Err(error) = self.state.first_results.save_results(directory)
+            && let Err(error) = self
+                .state
+                .first_results
+                .save_results(directory, &self.store)
         {
             tracing::warn!(%error, "cannot store the first result of a write");
             self.store.request_checkpoint();

@@ -16,7 +16,7 @@ use crate::file::{
     FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
     sync_directory, sync_file, write_file,
 };
-use crate::first_results::parse_result_name;
+use crate::first_results::{COVERAGE_FILE_NAME, parse_result_name};
 
 /// Holds the name of the current manifest, or nothing before the first checkpoint.
 const CURRENT_FILE_NAME: &str = "current";
@@ -55,13 +55,16 @@ impl Store {
     }
 }
 
+/// Omits [`COVERAGE_FILE_NAME`], which belongs to no checkpoint.
 fn list_file_names(directory: &Path) -> io::Result<Vec<String>> {
-    let read_names = || -> io::Result<_> {
+    let read_names = || -> io::Result<Vec<String>> {
         fs::read_dir(directory)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     };
-    read_names().map_err(add_path(directory))
+    let mut names = read_names().map_err(add_path(directory))?;
+    names.retain(|name| name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name) != COVERAGE_FILE_NAME);
+    Ok(names)
 }
 
 /// Returns the id of the only manifest in `directory`.

@@ -364,7 +364,7 @@ impl State {
         {
             return Ok(self.create_too_large_outcome());
         }
-        if self.is_divergent {
+        if self.may_have_lost_strings() {
             self.report_uncertain_write(command);
         }
         let mut deleted_count = None;

@@ -14,7 +14,7 @@ use crate::write::iterate_ids;
 
 #[derive(Default)]
 pub(super) struct Placeholders {
-    /// The rows that had a placeholder string at the first report. They are found by their content,
+    /// The rows that had a placeholder string at the first lookup. They are found by their content,
     /// because a checkpoint and a restart can interrupt the replay.
     rows: Option<Vec<(CollectionId, String)>>,
     /// The row on which the first uncertain write depended. Any later result can depend on that write.
@@ -30,6 +30,13 @@ fn list_placeholder_rows(tables: &Slab<TableWriter>) -> Vec<(CollectionId, Strin
 }
 
 impl State {
+    /// Returns whether a row had a placeholder string at the first call, which scans all rows.
+    pub(super) fn has_placeholder_rows(&mut self) -> bool {
+        let list_rows = || list_placeholder_rows(&self.tables);
+        let rows = self.placeholders.rows.get_or_insert_with(list_rows);
+        !rows.is_empty()
+    }
+
     /// Logs `command`, which is about to apply, if its result can depend on a lost string.
     #[cold]
     pub(super) fn report_uncertain_write(&mut self, command: &Command<'_>) {
@@ -42,13 +49,7 @@ impl State {
             },
             _ => return,
         };
-        let list_rows = || list_placeholder_rows(&self.tables);
-        if self
-            .placeholders
-            .rows
-            .get_or_insert_with(list_rows)
-            .is_empty()
-        {
+        if !self.has_placeholder_rows() {
             return;
         }
         let ids = Vec::from_iter(

@@ -8,7 +8,6 @@ use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use super::State;
 use crate::first_results::FirstResult;
 use crate::pins::PinRegistry;
-use crate::write::Preparation;
 
 /// A result file counts as this many bytes toward the next checkpoint, which bounds their number.
 const RESULT_COST_BYTES: usize = 64 << 10;
@@ -24,6 +23,12 @@ impl State {
         self.is_recording_results() && self.first_results.covers_timestamp(self.timestamp)
     }
 
+    /// Returns whether a placeholder can be newer than the current command. An operator can accept the
+    /// load mismatch before the replay has ended.
+    pub(super) fn may_have_lost_strings(&self) -> bool {
+        self.is_divergent || (!self.first_results.is_replay_over() && self.is_recording_results())
+    }
+
     /// Applies `command`, whose operation has `changes`.
     pub(super) fn apply_with_first_result(
         &mut self,
@@ -33,12 +38,34 @@ impl State {
     ) -> Result<CommandOutcome> {
         let version = self.catalog.get_cluster_version();
         let stored = self.first_results.take_result(self.timestamp);
-        if self.is_divergent && self.has_first_result() {
-            return self.replay_first_result(command, changes, stored, registry);
-        }
+        let has_placeholders =
+            self.has_first_result() && self.may_have_lost_strings() && self.has_placeholder_rows();
+        let first_matches = match &stored {
+            Some(FirstResult::Refused(code)) => {
+                let message = format!("the write was refused at timestamp {}", self.timestamp);
+                return Err(Error::new(*code, message));
+            }
+            Some(FirstResult::RowsTooLarge) => {
+                return Ok(self.create_too_large_outcome());
+            }
+            Some(FirstResult::Applied(matches)) => Some(matches.clone()),
+            None => (has_placeholders || self.first_results.is_replayed(self.timestamp))
+                .then(Default::default),
+        };
+        // The steps of a staged write have tested the placeholders themselves.
+        let staged_preparation = has_placeholders.then(|| mem::take(&mut self.preparation));
         let filters = self.preparation.get_or_parse_filters(changes, version)?;
+        if let Some(matches) = first_matches {
+            filters.set_first_matches(matches);
+        }
+        if changes.base.delete_filter.is_some() {
+            self.first_results.record_filter_delete(self.timestamp);
+        }
         let result = self.apply_command(command, registry);
         self.preparation.discard_filters();
+        if let Some(preparation) = staged_preparation {
+            self.preparation = preparation;
+        }
         let matches = filters.take_long_matches();
         let has_matches = matches.iter().any(|keys| !keys.is_empty());
         let has_updates = !changes.base.updates.is_empty();
@@ -58,34 +85,6 @@ impl State {
         };
         self.first_results.add_result(self.timestamp, first_result);
         self.effects.scan_cost_bytes += RESULT_COST_BYTES;
-        result
-    }
-
-    #[cold]
-    fn replay_first_result(
-        &mut self,
-        command: &Command<'_>,
-        changes: &RowChanges<'_>,
-        stored: Option<FirstResult>,
-        registry: &PinRegistry,
-    ) -> Result<CommandOutcome> {
-        let matches = match stored {
-            None => Default::default(),
-            Some(FirstResult::Applied(matches)) => matches,
-            Some(FirstResult::Refused(code)) => {
-                let message = format!("the write was refused at timestamp {}", self.timestamp);
-                return Err(Error::new(code, message));
-            }
-            Some(FirstResult::RowsTooLarge) => return Ok(self.create_too_large_outcome()),
-        };
-        // The steps of a staged write have tested the placeholders themselves.
-        let mut preparation = Preparation::default();
-        let version = self.catalog.get_cluster_version();
-        let filters = preparation.get_or_parse_filters(changes, version)?;
-        filters.set_first_matches(matches);
-        let staged_preparation = mem::replace(&mut self.preparation, preparation);
-        let result = self.apply_command(command, registry);
-        self.preparation = staged_preparation;
         result
     }
 }

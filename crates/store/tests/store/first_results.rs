@@ -1,8 +1,9 @@
 //! A single node replays its log over placeholders, and gives each write its first result.
 
-use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use serde_json::json;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
@@ -12,7 +13,7 @@ use tidegate_core::command::{
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, ErrorCode, Timestamp};
 use tidegate_store::file::simulate_full_disk;
-use tidegate_store::{Store, StoreWriter};
+use tidegate_store::{Row, Store, StoreWriter};
 
 use crate::records::{LAYOUTS, create_notes, damage_text, list_paths};
 use crate::staged::encode_part;
@@ -171,4 +172,86 @@ fn a_replay_logs_a_write_whose_result_file_is_unwritten_or_damaged() {
         let (_, _, log) = apply_log(&mut open_damaged_store(directory), &commands);
         assert!(log.contains("a replayed write can differ"), "{log}");
     }
+}
+
+#[test]
+fn a_replay_logs_a_write_whose_result_file_is_missing() {
+    let commands = [encode_changes(create_filter_delete(MATCHING_FILTER), None)];
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    apply_log(&mut create_sole_member(directory), &commands);
+    fs::remove_file(&list_paths(directory, "result")[0]).unwrap();
+    let (_, _, log) = apply_log(&mut open_damaged_store(directory), &commands);
+    assert!(log.contains("a replayed write can differ"), "{log}");
+}
+
+#[test]
+fn a_replay_logs_a_write_of_a_build_that_records_no_results() {
+    let commands = [encode_changes(create_filter_delete(MATCHING_FILTER), None)];
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let mut writer = create_sole_member(directory);
+    // Such a build removes the inventories that its checkpoint does not list.
+    let files = writer.get_store().get_checkpoint().unwrap().files.clone();
+    for path in list_paths(directory, "inventory") {
+        if files.iter().all(|file| file.path != path) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    writer.set_sole_member(false);
+    apply_log(&mut writer, &commands);
+    drop(writer);
+    let (_, _, log) = apply_log(&mut open_damaged_store(directory), &commands);
+    assert!(log.contains("a replayed write can differ"), "{log}");
+}
+
+#[test]
+fn a_replayed_filter_needs_a_damaged_string_only_if_it_had_no_first_result() {
+    for filter in [MATCHING_FILTER, OTHER_FILTER] {
+        let commands = [encode_changes(create_filter_delete(filter), None)];
+        for has_first_result in [true, false] {
+            let directory = tempfile::tempdir().unwrap();
+            let directory = directory.path();
+            let mut writer = create_sole_member(directory);
+            let expected = has_first_result.then(|| apply_log(&mut writer, &commands));
+            drop(writer);
+            let (store, mut writer) = open_store(directory);
+            writer.set_sole_member(true);
+            let report_no_peer = |_, _: &Row<'_>| Err(io::ErrorKind::NotFound.into());
+            store.start_scrubbing(Box::new(report_no_peer)).unwrap();
+            damage_text(directory, "lost ");
+            let replay = catch_unwind(AssertUnwindSafe(|| apply_log(&mut writer, &commands)));
+            assert_eq!(
+                replay.ok().map(|(results, rows, _)| (results, rows)),
+                expected.map(|(results, rows, _)| (results, rows))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_replay_that_continues_after_the_acceptance_has_the_first_results() {
+    for filter in [MATCHING_FILTER, OTHER_FILTER] {
+        for commands in list_filter_writes(filter) {
+            let directory = tempfile::tempdir().unwrap();
+            let directory = directory.path();
+            let expected = apply_log(&mut create_sole_member(directory), &commands);
+            (open_damaged_store(directory).write_checkpoint(Vec::new())).unwrap();
+            let (_, mut writer) = open_store(directory);
+            writer.set_sole_member(true);
+            assert_eq!(apply_log(&mut writer, &commands), expected, "{filter}");
+        }
+    }
+}
+
+#[test]
+fn a_new_write_tests_an_accepted_placeholder_itself() {
+    let commands = [encode_changes(create_filter_delete(OTHER_FILTER), None)];
+    let directory = tempfile::tempdir().unwrap();
+    drop(create_sole_member(directory.path()));
+    let mut writer = open_damaged_store(directory.path());
+    writer.set_divergent(false);
+    writer.start_result_recording();
+    let (results, ..) = apply_log(&mut writer, &commands);
+    assert_eq!(results, [Ok((StagingProgress::Complete, Some(1)))]);
 }
