@@ -31,6 +31,7 @@ struct ClockState {
     /// One for each clock, with that of the latest answer last.
     anchors: VecDeque<Anchor>,
     first_poll_time: Option<Duration>,
+    has_arrivals: bool,
     /// Its events are the calls of [`ArrivalClock::record_poll`].
     stalls: GapHistory,
     /// Its events are the node's contacts with a leader or, on a leader, with a quorum.
@@ -133,6 +134,11 @@ impl ArrivalClock {
         state.stalls.record_event(now, MIN_STALL_DURATION);
     }
 
+    /// Returns whether this node has accepted or sent any write that has an [`Arrival`].
+    pub(super) fn has_arrivals(&self) -> bool {
+        self.0.lock().has_arrivals
+    }
+
     /// Returns when the node began to listen.
     pub(super) fn get_first_poll_time(&self) -> Option<Duration> {
         self.0.lock().first_poll_time
@@ -177,6 +183,7 @@ impl ArrivalClock {
     /// Returns the arrival of a write that the node reads `now`. After a stall, it may have been in a
     /// socket buffer or in the accept queue since the start of that stall.
     pub fn create_arrival(&self, now: Duration) -> Arrival {
+        self.0.lock().has_arrivals = true;
         let position = self
             .locate_stall(now, now)
             .unwrap_or_else(|| self.locate_time(now, now));
@@ -195,7 +202,8 @@ impl ArrivalClock {
             mut position,
             waiting_since,
         } = arrival;
-        let state = self.0.lock();
+        let mut state = self.0.lock();
+        state.has_arrivals = true;
         // The next node is likeliest to know the latest leader's clock.
         let latest_clock_id = state.anchors.back().map(|anchor| anchor.position.clock_id);
         let local_time_ms = match position.is_anchored() {

@@ -34,7 +34,7 @@ use crate::consensus::{Consensus, HEARTBEAT_INTERVAL};
 use crate::context::Context;
 use crate::health::get_sustained_health;
 use crate::host::{get_simulator, read_boot_time, sleep_until_next_period};
-use crate::proposer::{FORWARD_TIMEOUT, estimate_transit_time};
+use crate::proposer::{FORWARD_TIMEOUT, MAX_BATCHES_IN_FLIGHT, estimate_transit_time};
 use crate::transport::{Lane, Request, Response};
 
 /// A change within this time after a write's position is concurrent with it.
@@ -180,7 +180,7 @@ pub(crate) async fn monitor_outages(context: &Arc<Context>, consensus: &Consensu
     );
 }
 
-/// Probes the forwarding connection while commands wait for it. The leader answers a probe at once,
+/// Probes the forwarding connection while writes may wait for it. The leader answers a probe at once,
 /// which tells backpressure from a blocked connection. Its heartbeats arrive on another one.
 async fn monitor_forwarding(context: &Arc<Context>) {
     /// Also ends a probe that a restart of Raft cancels.
@@ -195,8 +195,11 @@ async fn monitor_forwarding(context: &Arc<Context>) {
     loop {
         sleep_until_next_period(ArrivalClock::POLL_INTERVAL).await;
         let leader = context.view.borrow().leader;
+        // A staged write waits for its steps, and a costly one for others, outside the queue.
+        let may_await_batch = context.arrival_clock.has_arrivals()
+            && context.batch_permits.available_permits() < MAX_BATCHES_IN_FLIGHT;
         if let Some(leader) = leader.filter(|&leader| leader != context.get_replica())
-            && context.queue.get_size() > 0
+            && (context.queue.get_size() > 0 || may_await_batch)
         {
             let duration = 2 * estimate_transit_time(context, leader);
             (context.arrival_clock).record_probe_start(read_boot_time(), duration);

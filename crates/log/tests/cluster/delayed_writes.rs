@@ -123,8 +123,9 @@ async fn run_proxy(listener: TcpListener, address: String, is_blocked: watch::Se
     }
 }
 
-#[tokio::test]
-async fn a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row() {
+/// An upsert waits for a blocked forwarding connection: in the queue if `is_queued`, and otherwise
+/// for the result of an earlier command, as the commit of a staged write does.
+async fn assert_row_stays_deleted(is_queued: bool) {
     let mut cluster = Cluster::create(3, |_| {}).await;
     let is_blocked: [watch::Sender<bool>; 3] = Default::default();
     for (node, is_blocked) in cluster.nodes.iter_mut().zip(&is_blocked) {
@@ -149,18 +150,29 @@ async fn a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row(
     // The leader's heartbeats still arrive, on the connections that it has opened.
     is_blocked[order[0]].send_replace(true);
     let (log, deadline) = (follower.get_log(), Instant::now() + TIMEOUT);
-    // These take all permits for batches in flight.
-    for _ in 0..20 {
+    // 16 of these take all permits for batches in flight.
+    for _ in 0..if is_queued { 20 } else { 1 } {
         tokio::spawn(log.submit(encode_upsert("other"), deadline));
         tokio::time::sleep(Duration::from_millis(12)).await;
     }
     let arrival = log.get_arrival_clock().create_arrival(read_boot_time());
-    let upsert = log.submit_write(encode_upsert("row"), Some(arrival), deadline);
+    let submit_upsert = || log.submit_write(encode_upsert("row"), Some(arrival), deadline);
+    let queued_upsert = is_queued.then(submit_upsert);
     tokio::time::sleep(3 * MIN_STALL_DURATION).await;
     leader.commit(encode_delete("row")).await;
     is_blocked[order[0]].send_replace(false);
-    let result = upsert.await;
+    let result = queued_upsert.unwrap_or_else(submit_upsert).await;
     leader.upsert("other").await;
     cluster.wait_until_converged().await;
     assert!(!leader.has_row("row"), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row() {
+    assert_row_stays_deleted(true).await;
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_a_blocked_step_restores_no_row() {
+    assert_row_stays_deleted(false).await;
 }
