@@ -83,12 +83,22 @@ impl Fixture {
 }
 
 impl Drop for Fixture {
-    /// The nodes' flush records apply to any node on their ports, until their directories are gone.
+    /// With the nodes' flush records, the next copy of the archive would be a rollback.
     fn drop(&mut self) {
         let result = self.cluster.stop();
-        let _ = std::fs::remove_dir_all(&self.directory);
+        let result = result.and(remove_flush_records(self.directory.path()));
         assert!(result.is_ok() || std::thread::panicking(), "{result:?}");
     }
+}
+
+/// Removes the flush records of all data directories in `directory`.
+fn remove_flush_records(directory: &Path) -> Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        for path in Node::find_flush_records(&entry?.path())? {
+            std::fs::remove_file(path)?;
+        }
+    }
+    Ok(())
 }
 
 async fn scan_rows(node: &Node, name: &str, token: &Value) -> Result<Vec<Value>> {
