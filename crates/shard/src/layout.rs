@@ -93,12 +93,24 @@ impl Layout {
         snapshot: &Snapshot,
         choices: LayoutChoices,
     ) -> (Self, BTreeMap<CollectionId, TrainedCollection>) {
+        Self::train_cancellably(snapshot, choices, || false).expect("nothing cancels the training")
+    }
+
+    /// Like [`Self::train`], but returns `None` if `is_cancelled` is true before any collection.
+    pub(crate) fn train_cancellably(
+        snapshot: &Snapshot,
+        choices: LayoutChoices,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Option<(Self, BTreeMap<CollectionId, TrainedCollection>)> {
         let mut layout = Self::new(snapshot.get_timestamp().0, choices.shard_count);
         let mut tables: Vec<_> = snapshot.list_tables().collect();
         tables.sort_by_key(|table| Reverse(table.get_row_count()));
         let mut trained_collections = BTreeMap::new();
         let min_row_count = count_min_training_rows(choices.policy, choices.shard_count);
         for table in tables {
+            if is_cancelled() {
+                return None;
+            }
             let (id, row_count) = (table.get_collection().id, table.get_row_count() as u64);
             let placement = match layout.encode().len() < MAX_LAYOUT_BYTES {
                 true => Placement::train(table, &choices),
@@ -116,7 +128,7 @@ impl Layout {
             trained_collections.insert(id, trained);
             layout.set_placement(id, placement);
         }
-        (layout, trained_collections)
+        Some((layout, trained_collections))
     }
 
     /// Returns the collections whose rows in `snapshot` no longer fit their placement.
@@ -175,6 +187,37 @@ impl Layout {
                 "layout {} has assignment version {version}, expected {ASSIGNMENT_VERSION}",
                 layout.id
             ))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::command::Operation;
+    use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
+    use tidegate_store::{Store, StoreOptions};
+
+    use super::*;
+
+    #[test]
+    fn a_training_can_be_cancelled_before_each_collection() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut writer) = Store::open(directory.path(), StoreOptions::default()).unwrap();
+        let commands = ["first", "second"].map(|collection| {
+            let command = Command {
+                request_id: None,
+                collection,
+                operation: Operation::CreateCollection(CollectionSettings::new(2, Metric::L2)),
+            };
+            command.encode()
+        });
+        writer.apply_batch(Timestamp(1), &commands);
+        for (allowed_count, has_layout) in [(0, false), (1, false), (2, true)] {
+            let check_count = std::cell::Cell::new(0);
+            let is_cancelled = || check_count.replace(check_count.get() + 1) >= allowed_count;
+            let choices = LayoutChoices::new(2, crate::PlacementPolicy::Neighborhood);
+            let result = Layout::train_cancellably(&store.pin_latest(), choices, is_cancelled);
+            assert_eq!(result.is_some(), has_layout, "{allowed_count}");
         }
     }
 }

@@ -14,6 +14,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 | `keeps_promises_at_768_dimensions_through_the_first_third_of_the_faults` | [A state transfer waited for a starved thread](../../bugs/state-transfer-waits-for-starved-checkpoint.md) |
 | `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits`, on less than one core | [The indexer and the I/O threads waited for starved threads](../../bugs/starved-threads-block-indexer-and-sockets.md) |
 | `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults` and `keeps_promises_through_interrupted_transfers`, on a saturated disk | [A purge ran all its steps in sequence](../../bugs/purge-steps-run-in-sequence.md) |
+| Sharded runs of `faults_quick` whose shard map did not settle | [An obsolete training delayed the requested one](../../bugs/obsolete-training-delays-resharding.md) |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
 
@@ -33,6 +34,7 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `a_merged_token_reports_a_lost_write` | The write that should survive was lost too, 30 ms after the recovered log's end. Its only remaining node had served it and was killed, by inference before it had written the entry. | That node stops with SIGTERM, which saves what it has applied. So it does in the two other setups of this kind, in `guards.rs` and `shards.rs`. |
 | `a_repeat_of_each_command_gets_its_first_result_under_overload` | It required the message of a shed repeat, and got the first copy's. That is right once the overload ends: after the fault's 60 s, or while the peers' reports are 2 s old. The run took 73 s. | The fault outlasts the test, which waits for a shed repeat. Any other result fails it at once. |
 | `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | Once, the source was the leader. By reading, its request can reach a restarted node before any report of the follower, which then counts as down. 145 further runs did not reproduce it. | The leader reaches the node only after that report. |
+| Upgrade tests that use the same archive, without a `/dev/shm` for each test | [Nodes no longer remove flush records](../../bugs/neighbor-removes-flush-record.md), so the archive's second copy was rightly seen as a rollback. CI's isolation hid it. | The fixture removes its nodes' records. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere
@@ -68,6 +70,6 @@ An audit of the installation found no cycle of locks. Heartbeats go unanswered d
 
 | Test | Failure | What is known |
 |---|---|---|
-| `sharded_cluster_keeps_promises_through_crashes_and_partitions` | Once, beside another sharded run on two cores, the shard map did not settle. | Two layouts were trained in sequence as `maintenance`, at 10 to 35 s for each collection. |
+| `sharded_cluster_keeps_promises_through_crashes_and_partitions` | With three copies on two cores, the shard map did not settle in one of them. Any run that trains a placement can fail so. | One training took 30 s for each of three collections. It needs about 0.4 s of CPU for each, and got 1.4% of a core at nice 8. A higher priority needs yield points in the training first. |
 
 **A build directory on tmpfs.** `a_failed_sync_leaves_no_page_in_the_cache` always fails there, because tmpfs evicts nothing. It needs `target/` on a disk.

@@ -86,7 +86,7 @@ impl Term {
         if self.stored_layout.take().is_none() && self.training.is_empty() {
             if let Some(request) = decision.layout_request {
                 self.training
-                    .spawn(create_layout(Arc::clone(shared), request));
+                    .spawn(create_layout(Arc::clone(shared), state, request));
             } else {
                 delete_unused_layout(shared).await?;
             }
@@ -209,13 +209,33 @@ fn count_values(attributes: &str) -> usize {
         .sum()
 }
 
-async fn create_layout(shared: Arc<Shared>, mut request: LayoutRequest) -> Result<LayoutSummary> {
+/// Returns whether an operator has asked for another layout between the maps `old` and `new`.
+fn is_request_changed(old: &ShardMap, new: &ShardMap) -> bool {
+    old.settings.shard_count != new.settings.shard_count
+        || old.settings.placement != new.settings.placement
+        || old.rebalance_count != new.rebalance_count
+}
+
+/// Trains and stores the layout that was planned from `state`. It fails early if the layout becomes
+/// obsolete, because the next training waits for this one.
+async fn create_layout(
+    shared: Arc<Shared>,
+    state: Arc<MapState>,
+    mut request: LayoutRequest,
+) -> Result<LayoutSummary> {
     request.choices.allows_hubs &= shared.allows_hubs();
     tracing::info!(?request.choices, request.reason, "planning a layout");
     let snapshot = shared.store.pin_latest();
+    // The end of the term drops this task, and so `task_guard`.
+    let task_guard = Arc::new(());
+    let (task, current_state) = (Arc::downgrade(&task_guard), shared.state.subscribe());
     let train = move || {
-        let train = || Layout::train(&snapshot, request.choices.clone());
-        let (layout, trained_collections) = WorkClass::Maintenance.get_thread_pool().install(train);
+        let is_cancelled = || {
+            task.strong_count() == 0 || is_request_changed(&state.map, &current_state.borrow().map)
+        };
+        let train = || Layout::train_cancellably(&snapshot, request.choices.clone(), is_cancelled);
+        let (layout, trained_collections) =
+            WorkClass::Maintenance.get_thread_pool().install(train)?;
         let summary = LayoutSummary {
             id: layout.get_id(),
             shard_count: layout.get_shard_count(),
@@ -223,11 +243,12 @@ async fn create_layout(shared: Arc<Shared>, mut request: LayoutRequest) -> Resul
             rebalance_count: request.rebalance_count,
             trained_collections,
         };
-        (summary, layout.encode())
+        Some((summary, layout.encode()))
     };
     let (summary, bytes) = tokio::task::spawn_blocking(train)
         .await
-        .map_err(|error| Error::unavailable(format!("training stopped: {error}")))?;
+        .map_err(|error| Error::unavailable(format!("training stopped: {error}")))?
+        .ok_or_else(|| Error::unavailable("an operator asked for another layout"))?;
     let key = Layout::format_metadata_key(summary.id);
     shared
         .commit_metadata(&key, Timestamp::ZERO, Some(&bytes))
