@@ -140,10 +140,25 @@ pub fn read_live_version(snapshot: &Snapshot, version: VersionId) -> Result<Vec<
         let message = format!("the node lacks the rows at timestamp {}", version.timestamp);
         return Err(Error::unavailable(message));
     }
-    let mut bytes = Vec::new();
+    let (mut bytes, create_error) = (Vec::new(), || Error::unavailable(DAMAGED_VERSION_MESSAGE));
+    // A failed read would start a repair, whose request would start the caller's next one.
+    if is_row_damaged(snapshot, version) {
+        return Err(create_error());
+    }
     run_disk_read(|| append_versions(snapshot, &[version], |_, _| true, &mut bytes))
-        .map_err(|_| Error::unavailable(DAMAGED_VERSION_MESSAGE))?;
+        .map_err(|_| create_error())?;
     Ok(bytes)
+}
+
+/// Returns whether a visible row with the key of `version` has a damaged record. It starts no repair.
+fn is_row_damaged(snapshot: &Snapshot, version: VersionId) -> bool {
+    let mut is_damaged = false;
+    if let Some(table) = snapshot.get_table(version.collection) {
+        table.visit_by_key(RowKey(version.key), |slot| {
+            is_damaged |= table.verify_content(slot).is_err();
+        });
+    }
+    is_damaged
 }
 
 /// Returns the commit timestamp and the content of the row `id` in the result of [`read_live_version`].
