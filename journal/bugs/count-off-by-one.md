@@ -47,12 +47,18 @@ and [compare every term and column byte with the rows](../../crates/index/src/at
 
 **A fifth examination**, by reading, covered the same code and the order of a lifetime's loads, and found no cause.
 
-**Change.** A count no longer uses columns. The index proposes a set of slots, and each is tested against its row at the watermark. So no stale, duplicate or wrong entry
-of an index can raise a count. The statistics of a scoped text search still trust columns, because every such search lists its scope. This does not show that the index caused the error. It excludes neither a count that is too low
-because the index lacks a row, nor an error in the row store's timestamps, nor one in the tester's record.
+**Change.** The index proposes a set of slots. A count tests each against its row at the watermark, until the tests of matching rows have cost an estimated 20 ms.
+A row costs 200 ns and the filter's `estimate_row_cost`, which for a simple filter is about 1 ns for each byte of attributes. That covers 15,000 matches with about 1,100 bytes each, or 60,000 with 100 bytes.
+No stale, duplicate or wrong entry of an index can raise such a count, or any with fewer than 4,096 candidates.
 
-**Cost.** A count of 750,000 of 1M rows took 164 ms of CPU instead of 19, and one of 62,500 took 18 ms instead of 3, on a busy machine.
-On two threads, a count of 1.35M rows with 40 attributes took 1.4 s instead of 30 ms, so it needs more than the clients' default `timeout_ms`.
+**Not covered.** A larger count trusts columns for its remaining rows, as when the bug was seen. So do the statistics of a scoped text search, for all rows.
+The change does not show that the index caused the error. It excludes neither a count that is too low because the index lacks a row, nor an error in the row store's timestamps, nor one in the tester's record.
+
+**Why not every row.** That was tried. An independent tester of queries (a model) found that a count of 1.35M rows with 40 attributes then took 1.4 s instead of 30 ms on two threads,
+and always failed at the clients' default `timeout_ms`, as did a text search with a scope of that size. The existing rule for columns, 4,096 candidates, would not have covered the wrong count.
+
+**Cost.** A count with a column spends up to that budget more. That count takes 30 to 41 ms in an optimized debug build. As before, its first 8 attempts, which request the column, can time out.
 
 **Tests.** `a_count_includes_no_stale_or_duplicate_index_entry` gives a row a second entry with a wrong value, and counted 8,193 of 8,192 rows before.
+`a_count_uses_columns_only_beyond_its_test_budget` checks both sides of the budget.
 `tests/known_bugs/timing_dependent/count_off_by_one.py` repeats a small part of the workload on a node. It has never failed.

@@ -1,8 +1,10 @@
 //! Counts the rows that pass a filter.
 //!
-//! The index only proposes slots, each once. Every counted row is tested at the watermark.
+//! The index only proposes slots, each once. A count tests its rows at the watermark until it has spent
+//! [`TEST_BUDGET_NANOSECONDS`], and then only those that the columns do not show to pass.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidegate_core::Result;
 use tidegate_filter::Filter;
@@ -18,6 +20,10 @@ use crate::slot_set::SlotSet;
 pub(super) const MIN_PARALLEL_COUNT: usize = 4_096;
 /// How many slots ahead the timestamps are prefetched.
 const PREFETCH_DISTANCE: usize = 32;
+/// The estimated time for which a count tests matching rows before it trusts the columns.
+const TEST_BUDGET_NANOSECONDS: usize = 20_000_000;
+/// The estimated time to load a row, in addition to the cost of the filter.
+const ROW_LOAD_NANOSECONDS: usize = 200;
 
 impl ReadView {
     /// Counts the rows that pass `filter`.
@@ -28,23 +34,23 @@ impl ReadView {
             return Ok(row_count);
         }
         let add_matches = |count: &mut usize, slots: Vec<Slot>| *count += slots.len();
-        Ok(self.visit_matches(filter, false, add_matches)?.iter().sum())
+        let counts = self.visit_matches(filter, TEST_BUDGET_NANOSECONDS, add_matches)?;
+        Ok(counts.iter().sum())
     }
 
     /// Returns the slots of the rows that pass `filter`, in no particular order. Every text search with
     /// a scope needs them, so it trusts the columns.
     pub(super) fn list_matches(&self, filter: &Filter) -> Result<Vec<Slot>> {
-        Ok(self
-            .visit_matches(Some(filter), true, Vec::extend)?
-            .concat())
+        Ok(self.visit_matches(Some(filter), 0, Vec::extend)?.concat())
     }
 
     /// Passes the slots of the rows that pass `filter` to `visit`, with the state of one thread, and
-    /// returns the states. With `trusts_columns`, it skips the test of the rows that a column shows to pass.
+    /// returns the states. After tests of matching rows have cost `budget_nanoseconds`, it skips the test
+    /// of the rows that a column shows to pass.
     fn visit_matches<S: Default + Send>(
         &self,
         filter: Option<&Filter>,
-        trusts_columns: bool,
+        budget_nanoseconds: usize,
         visit: impl Fn(&mut S, Vec<Slot>) + Sync,
     ) -> Result<Vec<S>> {
         let table = self.get_table()?;
@@ -54,13 +60,15 @@ impl ReadView {
             filter,
             candidates: None,
             doubtful_slots: None,
+            budget_nanoseconds,
+            spent_nanoseconds: AtomicUsize::new(0),
         };
         let mut max_count = table.get_slot_count() as usize;
         if let (Some(filter), Some(reader), Some(indexes)) = (filter, &reader, self.get_indexes()) {
             let candidates = reader.select(filter);
             max_count = max_count.min(candidates.get_max_count());
             count.candidates = candidates.to_slot_set();
-            if trusts_columns && max_count >= MIN_PARALLEL_COUNT {
+            if max_count >= MIN_PARALLEL_COUNT {
                 let failures = reader.select_failures(filter);
                 indexes
                     .attributes
@@ -99,6 +107,10 @@ struct Count<'a> {
     /// Columns that pass the rows that can fail the filter, and the rows that the columns may lack.
     /// All other rows match, so their attributes need not be parsed.
     doubtful_slots: Option<(ColumnFilter<'a>, SlotSet)>,
+    /// `doubtful_slots` is ignored while `spent_nanoseconds` is less.
+    budget_nanoseconds: usize,
+    /// The estimated cost of the tests that rows have passed.
+    spent_nanoseconds: AtomicUsize,
 }
 
 impl Count<'_> {
@@ -114,7 +126,9 @@ impl Count<'_> {
             return self.select_visible_slots(&slots);
         };
         let mut certain_slots = Vec::new();
-        if let Some((columns, tail)) = &self.doubtful_slots {
+        if let Some((columns, tail)) = &self.doubtful_slots
+            && self.spent_nanoseconds.load(Ordering::Relaxed) >= self.budget_nanoseconds
+        {
             let mut can_fail = vec![true; slots.len()];
             columns.test_slots(&slots, &mut can_fail);
             let mut can_fail = can_fail.into_iter();
@@ -126,7 +140,13 @@ impl Count<'_> {
             .table
             .read_matching_rows(slots.into_iter(), Some(filter));
         let mut matches = self.select_visible_slots(&certain_slots);
-        matches.extend(rows.map(|(slot, _)| slot));
+        let mut cost = 0;
+        for (slot, row) in rows {
+            cost +=
+                ROW_LOAD_NANOSECONDS + filter.estimate_row_cost(row.attributes.get_size_bytes());
+            matches.push(slot);
+        }
+        self.spent_nanoseconds.fetch_add(cost, Ordering::Relaxed);
         matches
     }
 
@@ -157,12 +177,14 @@ mod tests {
     use crate::collection::CollectionIndexes;
     use crate::context::{EngineContext, EngineOptions};
 
-    #[test]
-    fn a_count_includes_no_stale_or_duplicate_index_entry() {
-        let row_count = 4 * MIN_PARALLEL_COUNT;
-        let rows = Vec::from_iter(
-            (0..row_count).map(|row| (row.to_string(), format!(r#"{{"group":{}}}"#, row % 4))),
-        );
+    const ROW_COUNT: usize = 4 * MIN_PARALLEL_COUNT;
+
+    /// Counts with a filter that half of the rows pass. Each row has `padding_bytes` of further
+    /// attributes, and the rows of `stale_ids` have a second index entry that passes.
+    fn count_with_stale_entries(padding_bytes: usize, stale_ids: &[String]) -> usize {
+        let padding = "x".repeat(padding_bytes);
+        let format_row = |row: usize| format!(r#"{{"group":{},"padding":"{padding}"}}"#, row % 4);
+        let rows = Vec::from_iter((0..ROW_COUNT).map(|row| (row.to_string(), format_row(row))));
         let upserts = rows.iter().map(|row| Upsert::new(&row.0, &[1.0], &row.1));
         let commands = [
             Operation::CreateCollection(CollectionSettings::new(1, Metric::L2)),
@@ -193,9 +215,10 @@ mod tests {
         let entries = (table.read_rows(table.scan_slots()))
             .map(|(slot, row)| (slot, row.attributes.get_elided()));
         index.insert(index.build_batch(entries), (Timestamp(1), 0));
-        // Row 0 gets a second entry with a wrong value, and row 1 one with the right value.
-        let entries = ["0", "1"].map(|id| (table.find_by_id(id).unwrap(), r#"{"group":1}"#));
-        index.insert(index.build_batch(entries.into_iter()), (Timestamp(2), 0));
+        let entries = stale_ids
+            .iter()
+            .map(|id| (table.find_by_id(id).unwrap(), r#"{"group":1}"#));
+        index.insert(index.build_batch(entries), (Timestamp(2), 0));
 
         let view = ReadView {
             snapshot: store.pin_latest(),
@@ -209,6 +232,21 @@ mod tests {
         let reader = view.read_attributes().unwrap();
         (0..100).for_each(|_| attributes.record_row_tests(&reader.select(&filter), collection.id));
         assert!(index.update_columns());
-        assert_eq!(view.count_rows(Some(&filter)), Ok(row_count / 2));
+        view.count_rows(Some(&filter)).unwrap()
+    }
+
+    #[test]
+    fn a_count_includes_no_stale_or_duplicate_index_entry() {
+        // The second entry of row 0 has a wrong value, and that of row 1 the right value.
+        let stale_ids = ["0", "1"].map(String::from);
+        assert_eq!(count_with_stale_entries(0, &stale_ids), ROW_COUNT / 2);
+    }
+
+    #[test]
+    fn a_count_uses_columns_only_beyond_its_test_budget() {
+        // A row with a stale entry is counted only if its test is skipped.
+        let stale_ids = Vec::from_iter((0..ROW_COUNT).step_by(4).map(|row| row.to_string()));
+        assert_eq!(count_with_stale_entries(1_000, &stale_ids), ROW_COUNT / 2);
+        assert!(count_with_stale_entries(5_000, &stale_ids) > ROW_COUNT / 2);
     }
 }
