@@ -10,7 +10,7 @@ use crate::collector::Ranked;
 use crate::grouping::{GroupedSearch, add_group_filter};
 
 /// Answers `query` with `rank_rows`, which answers searches without `grouping`. `best_rows` replace the
-/// rounds that find the groups.
+/// rounds that find the groups, unless rows with several values merge them into fewer than `query.k`.
 pub(super) fn rank_groups(
     query: &SearchQuery<'_>,
     table: TableView<'_>,
@@ -21,10 +21,8 @@ pub(super) fn rank_groups(
         return best_rows.map_or_else(|| rank_rows(query), Ok);
     };
     let (mut search, mut round) = GroupedSearch::start(query, grouping);
-    if best_rows.is_some() {
-        search.skip_discovery();
-    }
     loop {
+        let is_given = best_rows.is_some();
         let hits = match best_rows.take() {
             Some(hits) => hits,
             None => {
@@ -42,7 +40,11 @@ pub(super) fn rank_groups(
             let row = table.get_row(hit.item).expect("a hit is visible");
             (hit, row.attributes.list_group_values(grouping.attribute))
         };
-        match search.finish_round(hits.into_iter().map(add_values).collect()) {
+        let hits = Vec::from_iter(hits.into_iter().map(add_values));
+        if is_given && hits.iter().all(|(_, values)| values.len() <= 1) {
+            search.skip_discovery();
+        }
+        match search.finish_round(hits) {
             Some(next) => round = next,
             None => return Ok(search.into_hits().collect()),
         }

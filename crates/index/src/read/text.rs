@@ -35,6 +35,8 @@ const BITS_PER_TESTED_ROW: f32 = 200.0;
 const OFFERED_ROWS_PER_HIT: f32 = 10.0;
 /// A search that reads rows yields its thread after this many bytes of attributes.
 const YIELD_INTERVAL_BYTES: usize = 32 << 10;
+/// Each search for the rows that tie by text asks for this many times the rows of the previous one.
+const TIE_GROWTH_FACTOR: usize = 8;
 
 /// The text of a search.
 #[derive(Clone, Debug)]
@@ -114,58 +116,91 @@ impl ReadView {
             None => index.open_reader(table)?,
             Some(scope) => self.open_scoped_reader(index, scope, table)?,
         };
-        let rank_by_bm25 = |query: &SearchQuery<'_>, bm25: &Bm25Query<'_>| {
-            rank_groups(query, table, None, |round| {
-                Ok(self.rank_by_bm25(round, bm25, &index.structure, table))
-            })
-        };
         let Some(vector_part) = query.get_vector_part() else {
             let bm25 = Bm25Query::new(&reader, &text.terms);
-            return rank_by_bm25(query, &bm25);
+            return rank_groups(query, table, None, |round| {
+                Ok(self.rank_by_bm25(round, &bm25, &index.structure, table))
+            });
         };
         let vector_hits = self.rank_by_vector(&vector_part, table)?;
         let bm25 = Bm25Query::with_boosted_codes(&reader, &text.terms);
-        let text_hits = rank_by_bm25(&vector_part, &bm25)?;
-        let coverage = text_hits.first().map_or(0.0, |best| {
-            bm25.compute_coverage(ScoreScale::Similarity.to_score(best.rank.get_distance()))
-        });
+        let find_text_hits = |query: &SearchQuery<'_>, k: usize| {
+            self.rank_by_bm25(&SearchQuery { k, ..*query }, &bm25, &index.structure, table)
+        };
+        // Also returns the best score at which a round has omitted tied rows.
+        let rank_by_bm25 = |query: &SearchQuery<'_>| {
+            let mut tied_score = None;
+            let hits = rank_groups(query, table, None, |round| {
+                let mut hits = find_text_hits(round, round.k + 1);
+                if hits.len() > round.k && has_tied_end(&hits, ScoreScale::Similarity) {
+                    tied_score.get_or_insert(get_score(&hits[round.k]));
+                }
+                hits.truncate(round.k);
+                Ok(hits)
+            })?;
+            Ok::<_, Error>((hits, tied_score))
+        };
+        // Returns the rows that reach `min_score`: all for an exact search, else up to `MAX_K`.
+        let list_tied_hits = |query: &SearchQuery<'_>, min_score: f32| {
+            let mut k = MAX_K;
+            loop {
+                let mut hits = find_text_hits(query, k);
+                hits.retain(|hit| get_score(hit) >= min_score);
+                if hits.len() < k || !query.is_exact {
+                    return hits;
+                }
+                k *= TIE_GROWTH_FACTOR;
+            }
+        };
+        let (text_hits, tied_score) = rank_by_bm25(&vector_part)?;
+        let coverage =
+            (text_hits.first()).map_or(0.0, |best| bm25.compute_coverage(get_score(best)));
         let weight = text
             .weight
             .unwrap_or(hybrid::get_default_weight(bm25.has_rare_code(), coverage));
-        let fuse_hits =
-            |query: &SearchQuery<'_>, mut vector_hits: Ranking, mut text_hits: Ranking| {
-                // A ranking has only some of the rows that tie with its last one.
-                if text_hits.len() >= hybrid::count_fused_hits(query.k) {
-                    let slots = list_missing_slots(&vector_hits, &text_hits);
-                    let others = score_texts(slots, &bm25, &index.structure, table)?;
+        let fuse_hits = |query: &SearchQuery<'_>,
+                         mut vector_hits: Ranking,
+                         mut text_hits: Ranking,
+                         tied_score: Option<f32>| {
+            let scale = ScoreScale::from(table.get_collection().settings.metric);
+            let has_vector_tie = has_tied_end(&vector_hits, scale);
+            // A ranking has only some of the rows that tie with its last one.
+            if let Some(tied_score) = tied_score {
+                if has_vector_tie {
+                    // Both rankings can lack the same row.
+                    let others = list_tied_hits(query, tied_score);
                     extend_ranking(&mut text_hits, others, ScoreScale::Similarity);
                 }
-                // Vectors may be on the disk, and rarely tie.
-                let scale = ScoreScale::from(table.get_collection().settings.metric);
-                if has_tied_end(&vector_hits, scale) {
-                    let slots = list_missing_slots(&text_hits, &vector_hits);
-                    let others = self.score_vectors(slots, &vector_part, table)?;
-                    extend_ranking(&mut vector_hits, others, scale);
-                }
-                Ok::<_, Error>(fuse_rankings(
-                    query,
-                    table,
-                    &vector_hits,
-                    &text_hits,
-                    weight,
-                ))
-            };
-        let hits = fuse_hits(query, vector_hits, text_hits)?;
+                let slots = list_missing_slots(&vector_hits, &text_hits);
+                let others = score_texts(slots, &bm25, &index.structure, table)?;
+                extend_ranking(&mut text_hits, others, ScoreScale::Similarity);
+            }
+            if has_vector_tie {
+                let slots = list_missing_slots(&text_hits, &vector_hits);
+                let others = slots
+                    .chunks(MAX_K)
+                    .map(|slots| self.score_vectors(slots, &vector_part, table));
+                let others = others.collect::<Result<Vec<_>>>()?.concat();
+                extend_ranking(&mut vector_hits, others, scale);
+            }
+            Ok::<_, Error>(fuse_rankings(
+                query,
+                table,
+                &vector_hits,
+                &text_hits,
+                weight,
+            ))
+        };
+        let hits = fuse_hits(query, vector_hits, text_hits, tied_score)?;
         // The rows that fill a group are in neither ranking. Each round fuses rankings of its own,
         // and scales their scores into a range below those of the earlier rounds.
-        let get_score =
-            |hit: &Ranked<_, _>| ScoreScale::Similarity.to_score(hit.rank.get_distance());
         let min_score = (hits.iter().map(get_score)).rfind(|&score| score > 0.0);
         let mut divisor = 1.0;
         rank_groups(query, table, Some(hits), |round| {
             let part = round.get_vector_part().expect("the search has a vector");
             let vector_hits = self.find_nearest_rows(&part, table)?;
-            let mut hits = fuse_hits(round, vector_hits, rank_by_bm25(&part, &bm25)?)?;
+            let (text_hits, tied_score) = rank_by_bm25(&part)?;
+            let mut hits = fuse_hits(round, vector_hits, text_hits, tied_score)?;
             divisor += 1.0;
             for hit in hits.iter_mut().filter(|hit| get_score(hit) > 0.0) {
                 let score = min_score.unwrap_or(0.0) / (divisor + 1.0 - get_score(hit));
@@ -175,17 +210,18 @@ impl ReadView {
         })
     }
 
-    /// Ranks the visible rows in `slots` by their distance from the vector of `query`.
+    /// Ranks the visible rows in `slots`, at most [`MAX_K`], by their distance from the vector of `query`.
     fn score_vectors(
         &self,
-        slots: Vec<Slot>,
+        slots: &[Slot],
         query: &SearchQuery<'_>,
         table: TableView<'_>,
     ) -> Result<Ranking> {
-        let rows = table.read_rows(slots.into_iter());
+        yield_thread()?;
+        let rows = table.read_rows(slots.iter().copied());
         let keys = Vec::from_iter(rows.map(|(_, row)| RowKey::from_id(row.id)));
         let query = SearchQuery {
-            k: keys.len().clamp(1, MAX_K),
+            k: slots.len(),
             own_rows: &keys,
             is_own_rows_only: true,
             is_secondary: true,
@@ -286,6 +322,11 @@ impl ReadView {
 
         hits.collector.into_sorted_vec()
     }
+}
+
+/// Returns the BM25 score or the fused score of `hit`.
+fn get_score(hit: &Ranked<Slot, Slot>) -> f32 {
+    ScoreScale::Similarity.to_score(hit.rank.get_distance())
 }
 
 /// Returns the visible rows in `slots` with their BM25 scores, in no particular order.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use tidegate_core::command::Operation;
+use tidegate_core::limits::MAX_K;
 use tidegate_core::{ErrorCode, IndexKind, Metric, RowKey};
 use tidegate_filter::{Filter, GroupAttribute};
 use tidegate_index::grouping::Grouping;
@@ -300,4 +301,76 @@ fn a_hybrid_search_finds_the_best_row_among_many_that_tie_in_one_ranking() {
         assert_eq!(hits[0], ("100", 1.0), "equal vectors: {are_vectors_equal}");
         assert!(hits.iter().all(|hit| hit.1 > 0.5), "{hits:?}");
     }
+}
+
+#[test]
+fn a_hybrid_search_finds_the_rows_that_tie_in_both_rankings() {
+    let text = TextQuery::parse("refund", Some(0.5)).unwrap();
+    for (tie_count, is_exact) in [(300, false), (300, true), (MAX_K as u64 + 300, true)] {
+        let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+        set_text_attributes(&mut fixture, &["body"]);
+        // The first rows have the query's text, the last rows its vector, and 3 rows have both.
+        let shared_numbers = tie_count - 3..tie_count;
+        let numbers = (0..shared_numbers.start).chain(tie_count..tie_count + 300);
+        let rows = Vec::from_iter(numbers.chain(shared_numbers.clone()).map(|number| {
+            let body = if number < tie_count {
+                "refund"
+            } else {
+                "order"
+            };
+            TestRow {
+                number,
+                vector: generate_vector(number.min(shared_numbers.start)),
+                attributes: format!(r#"{{"body":"{body}"}}"#),
+            }
+        }));
+        fixture.load(&rows);
+        let vector = generate_vector(shared_numbers.start);
+        let query = SearchQuery {
+            text: Some(&text),
+            is_exact,
+            ..build_query(&vector, 10)
+        };
+        let view = open_text_view(&fixture);
+        let best_hits = view.search(&query).unwrap().filter(|hit| hit.score == 1.0);
+        let mut numbers = Vec::from_iter(best_hits.map(|hit| hit.id.parse::<u64>().unwrap()));
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter(shared_numbers), "exact: {is_exact}");
+    }
+}
+
+#[test]
+fn a_hybrid_search_grouped_by_an_array_returns_k_groups() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+    set_text_attributes(&mut fixture, &["body"]);
+    let create_vector = |distance: u64| [vec![distance as f32], vec![0.0; DIMENSION - 1]].concat();
+    // Row 5 is the best only after fusion, and then its group has all rows of both rankings.
+    let rows = Vec::from_iter((0..200).map(|number| {
+        let (tags, body) = match number {
+            5 => ("[-1]".to_owned(), "refund late"),
+            98 | 99 => (format!("[{number},-1]"), "refund"),
+            0..100 => (format!("[{number},-1]"), "order"),
+            _ => (format!("[{number}]"), "order"),
+        };
+        TestRow {
+            number,
+            vector: create_vector(number),
+            attributes: format!(r#"{{"body":"{body}","tags":{tags}}}"#),
+        }
+    }));
+    fixture.load(&rows);
+    let (view, vector) = (open_text_view(&fixture), create_vector(0));
+    let text = TextQuery::parse("refund", Some(0.5)).unwrap();
+    let query = SearchQuery {
+        text: Some(&text),
+        grouping: Some(Grouping {
+            attribute: &GroupAttribute::parse("tags").unwrap(),
+            size: 1,
+            is_fused: false,
+        }),
+        is_exact: true,
+        ..build_query(&vector, 3)
+    };
+    let ids = Vec::from_iter(view.search(&query).unwrap().map(|hit| hit.id));
+    assert_eq!(ids, ["5", "100", "101"]);
 }
