@@ -15,3 +15,6 @@ An addition can therefore be interrupted, which the status does not show, so the
 
 **Tests.** `an_addition_to_two_voters_needs_both_and_is_finished_by_the_next_leader` failed before the fix. The model finds the loss under `SkipJointEntry`.
 The tester's script lost the write in 5 of 5 runs before, and in 0 of 9 after. Two more runs ended early, because the script expects a founder to lead.
+
+An independent tester of the fixes (a model) found that `proceed-without` needs that quorum too, and that its refusal advised restoring a backup although an empty node ends the outage without a loss.
+The refusal now names the voters and that remedy. Its test, `an_empty_node_replaces_a_founder_that_was_lost_during_an_addition`, was written with the fix.

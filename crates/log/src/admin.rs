@@ -242,12 +242,7 @@ async fn plan_recovery(
         )));
     }
     if !is_quorum(&newest.membership, &answering) {
-        return Err(make_precondition_error(format!(
-            "{} of {} members do not answer, so the rest are not a quorum; start more members, or \
-             restore a backup",
-            missing.len(),
-            voters.len()
-        )));
+        return Err(make_quorum_error(&newest.membership, &missing));
     }
     let diverged = BTreeSet::from_iter(
         nodes
@@ -278,6 +273,28 @@ async fn plan_recovery(
     }
     check_seeds_for_recovery(context, &participants, &newest.membership).await?;
     Ok(plan)
+}
+
+/// Names the voters, from before or after a change, that have no quorum without `missing`.
+fn make_quorum_error(membership: &StoredMembership, missing: &BTreeSet<ReplicaId>) -> Error {
+    let voter_sets = membership.membership().get_joint_config().iter();
+    let voters = voter_sets
+        .min_by_key(|voters| {
+            (*voters - missing).len() as isize - (*voters & missing).len() as isize
+        })
+        .cloned()
+        .unwrap_or_default();
+    let missing_count = (&voters & missing).len();
+    // Every quorum overlaps the other half, which therefore has every committed entry.
+    let remedy = match 2 * missing_count == voters.len() {
+        true => "an empty node with the number and URL of a lost one",
+        false => "restore a backup",
+    };
+    make_precondition_error(format!(
+        "{missing_count} of the voters [{}] do not answer, so the rest are not a quorum; start more \
+         members, or {remedy}",
+        format_node_ids(&voters)
+    ))
 }
 
 fn make_newer_log_error(holder: &str) -> Error {

@@ -330,6 +330,29 @@ async fn an_interrupted_addition_is_finished_without_asking_the_new_node() {
     wait_for_final_entry(founders).await;
 }
 
+#[tokio::test]
+async fn an_empty_node_replaces_a_founder_that_was_lost_during_an_addition() {
+    let (cluster, witness_index) = interrupt_addition_to_two_voters().await;
+    let [witness, lost, added] = [witness_index, 1 - witness_index, 2].map(|i| &cluster.nodes[i]);
+    cluster.nodes.iter().for_each(Node::erase_flush_record);
+    [witness, added].into_iter().for_each(Node::start);
+    let replica = lost.config.member.replica;
+    for node in [witness, added] {
+        node.wait_for_cause_text(&format!("an answer from r{replica};"))
+            .await;
+    }
+    let error = added
+        .get_log()
+        .proceed_without([replica].into())
+        .await
+        .unwrap_err();
+    assert!(error.message.contains("an empty node"), "{error}");
+    lost.erase_directory();
+    lost.start();
+    cluster.wait_until_converged().await;
+    assert!(lost.has_row("a"));
+}
+
 async fn wait_for_final_entry(nodes: &[Node]) {
     let is_final = |node: &Node| !node.get_log().has_joint_membership();
     wait_until("the final entry", || nodes.iter().all(is_final)).await;
