@@ -183,7 +183,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
-- [A damaged row that no peer has restarts the log node of a sharded cluster](bugs/damaged-row-restarts-sharded-log-node.md)
+- [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [A replica with a wrong row serves it throughout a dispute](bugs/disputed-replica-serves-wrong-row.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
@@ -193,6 +193,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A search can miss an own row that the token no longer names](bugs/older-own-rows-can-be-missed.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
+- [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
@@ -201,6 +202,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Fixed bugs
 
 - [A sharded search keeps running after its caller has left](bugs/abandoned-search-runs-on-shards.md)
+- [Accepting a load mismatch during the replay lost confirmed writes](bugs/acceptance-during-replay-loses-writes.md)
 - [Accepting a loss on a sole voter kept the tokens of lost writes valid](bugs/accepted-loss-keeps-lost-tokens.md)
 - [`member add` had no joint entry, so one lost disk could lose acknowledged writes](bugs/addition-without-joint-entry-loses-write.md)
 - [An administrative request through an index node never ended if its log node fell silent](bugs/admin-request-hangs-on-index-node.md)
@@ -274,7 +276,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A row that was skipped for its id changed column types](bugs/csv-skipped-id-changes-types.md)
 - [92: a skipped CSV row turned the other rows' values into text](bugs/csv-skipped-row-changes-types.md)
 - [Stray quotes merge an invalid row with a valid one](bugs/csv-stray-quote-merges-invalid-row.md)
-- [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bugs/csv-stray-quotes-skip-valid-rows.md)
 - [Whether a CSV cell was trimmed depended on the length of its row's id](bugs/csv-trimming-depends-on-id-length.md)
 - [83: a stray quote in CSV dropped rows, with exit status 0](bugs/csv-unclosed-quote-drops-rows.md)
@@ -288,8 +289,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A member refused to start if its member history was damaged with its log](bugs/damaged-history-blocks-refill.md)
 - [One damaged record on the only disk blocked the recovery for good](bugs/damaged-record-blocks-refill.md)
 - [One damaged record stops a single node for good](bugs/damaged-record-stops-single-node.md)
+- [Two replicas with the same damaged row asked each other for it without end](bugs/damaged-replicas-repeat-repairs.md)
 - [One damaged row stopped the indexes of all collections](bugs/damaged-row-blocks-all-indexes.md)
 - [The refusal of a write that needs a damaged row had no token, and was not final](bugs/damaged-row-refusal-not-final.md)
+- [A damaged row that no peer has restarts the log node of a sharded cluster](bugs/damaged-row-restarts-sharded-log-node.md)
 - [Python dropped dataclass fields outside `__dict__`](bugs/dataclass-fields-dropped.md)
 - [The private fields of a dataclass were stored](bugs/dataclass-private-fields-stored.md)
 - [108: a NumPy timestamp killed the client's process](bugs/datetime64-aborts-process.md)
@@ -388,6 +391,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The history of copies raised the memory alarm](bugs/history-raises-memory-alarm.md)
 - [139: HTTP refuses one attribute key that gRPC accepts](bugs/http-refuses-raw-value-key.md)
 - [A node with TLS sent its derived admin key to an `http://` seed](bugs/http-seed-exposes-admin-key.md)
+- [A hybrid search that was grouped by an array returned too few groups](bugs/hybrid-array-groups-are-too-few.md)
+- [A hybrid search omitted its best rows if both rankings tied](bugs/hybrid-double-tie-omits-best-row.md)
 - [The rows that filled a group of a hybrid search ignored the text](bugs/hybrid-group-members-ignore-text.md)
 - [A sharded hybrid search fails beside a change of `text_attributes`](bugs/hybrid-search-fails-beside-new-text-attributes.md)
 - [A hybrid search ignored its vector if over 40 rows tied by text](bugs/hybrid-ties-ignore-vector.md)
@@ -489,6 +494,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A Python write that was never sent expired in a long partition](bugs/long-write-expires-in-partition.md)
 - [A majority that had lost `log/` recovered without its writes](bugs/lost-log-directories-hide-lost-writes.md)
 - [A request for the lost position blocked a cluster of mixed builds](bugs/lost-position-request-blocks-mixed-cluster.md)
+- [A replay took a lost result file for "no match"](bugs/lost-result-file-reads-as-no-match.md)
 - [After the loss of the oldest zone, every member command is refused](bugs/lost-zone-blocks-member-commands.md)
 - [`$match` missed array elements in a filter with many conditions](bugs/match-skips-array-elements.md)
 - [A lagging member fetched the state of a fork](bugs/member-catches-up-from-fork.md)
@@ -529,6 +535,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An `.npz` with ids lost the attributes of its metadata file](bugs/npz-with-ids-ignores-metadata.md)
 - [A NumPy date was sent as a midnight time](bugs/numpy-date-becomes-midnight.md)
 - [A NumPy date operand missed stored midnights](bugs/numpy-date-operand-misses-midnight.md)
+- [A change of the shards waits for the training of an obsolete layout](bugs/obsolete-training-delays-resharding.md)
 - [The backup command of 0.3.0 silently omits aliases, text attributes and the vector type](bugs/old-backup-command-drops-settings.md)
 - [One old disk made the node with the newest epoch stop as diverged](bugs/old-disk-diverges-newest-epoch.md)
 - [An old member list left a client without a usable node](bugs/old-member-list-strands-client.md)
@@ -664,7 +671,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The save of a replaced index gives rows the terms of other rows](bugs/replaced-index-saves-wrong-rows.md)
 - [The documented benchmark of the interfaces panicked](bugs/replay-example-panics.md)
 - [A node never starts if its log has an update of a damaged record](bugs/replay-waits-for-members.md)
+- [A single node became divergent by replaying a delete that had not read its damaged row](bugs/replayed-filter-needs-damaged-row.md)
 - [A replayed shard map made index nodes delete their copies](bugs/replayed-map-deletes-copies.md)
+- [A replaying replica refused an update of a damaged row as if it had no peer](bugs/replaying-replica-refuses-update.md)
 - [Replicas that replayed their logs did not repair each other's records](bugs/replaying-replicas-wait-for-each-other.md)
 - [A node's own reserve raised a disk alarm that stayed](bugs/reserve-raises-lasting-disk-alarm.md)
 - [A restart during a rebuild to another kind built the new index twice](bugs/restart-builds-new-kind-twice.md)
@@ -722,6 +731,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Concurrent batches abort the node that coordinates them](bugs/sharded-batches-exhaust-coordinator.md)
 - [A sharded cluster paced no bulk write, and its searches failed](bugs/sharded-bulk-writes-are-not-paced.md)
 - [38: a sharded `cluster up` deadlocked once its index nodes were marked down](bugs/sharded-cluster-up-restart-hangs.md)
+- [On shards under `dot`, recall stayed at 0.85 to 0.93 after a mass delete](bugs/sharded-dot-recall-after-delete.md)
 - [Shards returned the wrong hits if their scores underflowed](bugs/shards-misorder-tiny-scores.md)
 - [Searches over shards miss rare outliers](bugs/shards-miss-rare-outliers.md)
 - [`shards --wait` did not return while new collections were loaded](bugs/shards-wait-blocked-by-new-collections.md)

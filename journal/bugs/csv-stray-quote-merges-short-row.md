@@ -1,5 +1,7 @@
 # Bug: stray quotes merge a comma-separated row that has too few cells
 
+Status: open
+
 Found by an independent tester of the import and Python fixes (a model). The second id is absent and the first has
 its vector, with exit status 0, as in release 0.2.0.
 

@@ -1,7 +1,7 @@
 # The limits that the manual admits in 0.4.0
 
 A model compared each limit that 0.3.0 or 0.4.0 added with the manual, and looked up the named tests in the source. It ran no Rust test. *Run* marks a case
-that it reproduced on the release candidate. The proposed fixes come from reading and were not built. A limit whose parts differ has a row for each part.
+that it reproduced on the release candidate. The proposed fixes come from reading, and the rows of those that were built since have been updated. A limit whose parts differ has a row for each part.
 
 | Verdict | Meaning |
 |---|---|
@@ -50,21 +50,21 @@ that it reproduced on the release candidate. The proposed fixes come from readin
 | 34 | Failover can take 352 ms, or 1 s more after a split vote | D | |
 | 35 | The CPU, load rate and 768-dimension figures of 0.2.0 | D | |
 | 36 | A repeat from another process with a refused key reports "not applied" | B | [It equals a first attempt](../../bugs/repeat-in-other-process-reports-not-applied.md), and a caller without a key may learn nothing. |
-| 37 | The same with a valid key and a refused token (*run*) | C | That argument does not apply. Look up the `request_id` before refusing the token, and log the refusal, as for a scope. |
+| 37 | The same with a valid key and a refused token (*run*) | A | `a_refused_token_does_not_deny_that_an_earlier_copy_applied`. A first attempt that is still in transit belongs to 36. |
 | 38 | A caller's `request_id` gets `OUTCOME_UNKNOWN` instead of a retryable refusal | B | A node that cannot reach the log cannot know whether an earlier copy has applied. |
 | 39 | A slow upload is duplicated and times out | A | `write_is_copied_only_if_its_upload_is_late_and_another_link_is_free`, in Rust and Python |
 | 40 | A uWSGI worker hangs (*run*) | A | `test_only_a_worker_keeps_threads_between_calls` |
 | 41 | So does the child of another fork without Python's hooks | C | [Run no thread between calls](../../bugs/native-fork-hangs-python-worker.md). |
-| 42 | Two stray quotes merge CSV rows, with exit status 0 (*run*) | C | The bytes are ambiguous, but a refusal is safe. Refuse whenever a line of a multiline cell reads as a row, unless the header is quoted. |
+| 42 | Two stray quotes merge CSV rows, with exit status 0 (*run*) | B | A hidden id that is written like the others is refused. [The other files](../../bugs/csv-stray-quote-merges-short-row.md) have the bytes that common writers produce for ordinary notes. |
 | 43 | Ambiguous cells, and Parquet files with one range index, are refused | B | [Two different inputs have the same bytes](../../bugs/parquet-revisions-refused.md), so a refusal is the only safe result. |
 | 44 | Table formats, `VARIANT`, 128-bit integers and some maps are refused | C | Write readers for them. The refusal changes nothing. |
 | 45 | An import fails when its link slows | A | `a_slow_upload_outlasts_the_keepalive_and_the_timeout_of_a_bulk_write` |
-| 46 | An export or backup needs 1 MiB in 60 s | C | Time out on bytes, not on whole messages. |
+| 46 | An export or backup needs 1 MiB in 60 s | C | [The least rate](../../bugs/slow-link-fails-export.md) is now about 12 KB/s for a link and 25 KB/s for a pipe. Return the window in smaller steps. |
 | 47 | Timestamps race ahead with one slow clock | A | `changes_between_two_clocks_add_time_only_below_version_4` |
-| 48 | `cluster up` survives a node's death only once founded | C | Start the founder again instead of exiting. |
+| 48 | `cluster up` survives a node's death only once founded | A | `founder_that_is_killed_before_the_founding_starts_again` |
 | 49 | No proxy may repeat a `PUT` or `DELETE` without a `request_id` | B | The copy has the bytes of a new request. |
-| 50 | A search "covers" own writes, and scores only 16 of them exactly | C | Score exactly all rows since the session's first write, or search exactly. The token cannot name more. |
-| 51 | `timeout_ms` limits only the wait of a `Dump` | C | End the stream at a `timeout_ms` that the caller has set. |
+| 50 | A search "covers" own writes, and scores only 16 of them exactly | C | [Confirmed on shards](../../bugs/older-own-rows-can-be-missed.md). The only complete fix makes the searches of a long session exact scans. |
+| 51 | `timeout_ms` limits only the wait of a `Dump` | B | [The tools of 0.3.0 rely on it.](../../bugs/dump-timeout-limits-only-the-wait.md) A gRPC deadline ends the stream. |
 | 52 | With one of three members down, a crash of another's machine stops the cluster | B | [Its disk may be an older copy](../../bugs/reboot-with-member-down-stops-majority.md), and both survivors have the same state either way. For a planned reboot, see 102. |
 
 Where the manual of 0.3.0 promised less than the project's goals:
@@ -72,7 +72,7 @@ Where the manual of 0.3.0 promised less than the project's goals:
 | # | Limit | Verdict | Test, argument or smallest fix |
 |--:|---|:-:|---|
 | 53 | 200M rows, 1,000 machines, the full load at a p99 of 50 ms, lag and replay at that size | D | |
-| 54 | A replica with wrong rows serves until the comparison, and throughout a dispute | C | Refuse reads in a dispute. For the first seconds, serve only watermarks whose checksum a majority has confirmed. |
+| 54 | A replica with wrong rows serves until the comparison, and throughout a dispute | C | [Refuse the reads of the collections that differ](../../bugs/disputed-replica-serves-wrong-row.md), which needs a checksum for each. |
 | 55 | Writes and most errors report no watermark; no recall is stated above `k` = 100 | C | Add the field. Calibrate and test up to 1,000. |
 | 56 | The caller keeps the tokens of overlapping requests; a loss or a restore gives `INVALID_TOKEN` | B | A node knows a session only by the tokens that it gets, and cannot cover a write that no longer exists. |
 
@@ -82,7 +82,7 @@ Own fresh rows are in 50, lost tokens in 1 and 57, and the failure of a minority
 
 | # | Limit | Verdict | Test, argument or smallest fix |
 |--:|---|:-:|---|
-| 57 | A lost write's token from before cluster version 4 can be accepted | C | After `proceed-without`, refuse a token without a term that is beyond the last entry known to be committed. Some valid ones are then refused too. |
+| 57 | A lost write's token from before cluster version 4 can be accepted | A | `a_recovered_log_without_a_committed_version_4_validates_no_lost_token` |
 | 58 | A merge spans four epochs; clients of 0.1 and 0.2 refuse the new tokens | C | Replace the term by [a committed bound on each leader's timestamps](../log/token-terms.md#encoding). |
 | 59 | `graph` is only a name for `partitioned` | D | Both kinds had the same promises. |
 | 60 | Release 0.3.0 cannot restore a new backup | C | Write the old format while the backup uses no new feature. |
@@ -91,7 +91,7 @@ Own fresh rows are in 50, lost tokens in 1 and 57, and the failure of a minority
 | 63 | Without a `request_id`, a delay in a proxy is unseen, and two undelayed copies both apply | B | The node gets the same bytes at the same times as for a new write. |
 | 64 | A write that a full `Multiplex` stream keeps in its sender undoes a later one | A | `fixed/sender_queue_restores_row.py`. For other calls, see 103 and 104. |
 | 65 | A delayed write without a `request_id` can be refused without a conflict | C | Keep the rows of costly writes too, and a longer history. The refusal is safe to retry. |
-| 66 | The guard of deletes overlooks a long filter that every row matches (*run*) | A | `a_tautology_is_recognized_among_many_alternatives`. At its step limit, the guard [now refuses the filter](../../bugs/long-tautology-deletes-all-rows.md). |
+| 66 | The guard of deletes overlooks a long filter that every row matches (*run*) | A | `a_tautology_is_recognized_among_many_alternatives`. The guard [passes a filter only if a concrete row fails it](../../bugs/delete-guard-passes-short-tautologies.md). |
 | 67 | Tenants share ids, so a refusal reveals one | C | Make the scope part of a row's key. |
 | 68 | Tenants share CPU and memory | C | Queue and account by API key. |
 | 69 | A node without a quorum refuses created keys; a running request outlasts a revocation | B | A cut-off node cannot know of a revocation, and a response may already be in transit. A `Dump` checks its key for each message. |
@@ -100,21 +100,21 @@ Own fresh rows are in 50, lost tokens in 1 and 57, and the failure of a minority
 | 72 | A base must be from this cluster and release, and newer than `proceed-without` | C | Save the rows that differ from the base instead of refusing. |
 | 73 | `import -` cannot detect an end between two rows | B | Such a stream is a complete JSON Lines file. |
 | 74 | A killed import's batch overwrites newer rows | A | `fixed/killed_import_overwrites_repeat.py` |
-| 75 | It can still insert rows that are absent again, and overwrite a row that had 8 conflicts | C | Require a marker row of the import in each batch, and fail instead of dropping the condition. The manual omits the second case. |
-| 76 | SIGKILL leaves `tidegate-output-*.tmp` | C | Write to an `O_TMPFILE`. |
-| 77 | BM25's statistics include deleted rows (*run*: a score of 0.69 instead of 0.96) | C | Restrict them to the rows that are live at the watermark, as for a scope. |
-| 78 | In a hybrid search, rows that only fill a group are chosen by vector and score 0 | C | Rank them by both scores. |
+| 75 | It can still insert rows that are absent again, and overwrite a row that had 8 conflicts | C | `row_keeps_its_condition_after_many_conflicts` covers the overwrite. [The insert remains.](../../bugs/killed-import-restores-deleted-row.md) |
+| 76 | SIGKILL leaves `tidegate-output-*.tmp` | A | `unfinished_export_has_no_file_that_a_kill_could_leave`, except during the final rename and without `O_TMPFILE` |
+| 77 | BM25's statistics include deleted rows (*run*: a score of 0.69 instead of 0.96) | A | `deleted_rows_and_replaced_versions_do_not_count` |
+| 78 | In a hybrid search, rows that only fill a group are chosen by vector and score 0 | A | `the_rows_that_fill_a_group_of_a_hybrid_search_are_ranked_by_both_scores` |
 | 79 | A damaged record that no peer has fails its reads | B | No copy of that content exists. |
-| 80 | It also fails searches of all collections, and can restart the process | C | Block only the index of that collection. |
+| 80 | It also fails searches of all collections, and can restart the process | C | `a_damaged_vector_fails_only_the_searches_that_could_return_it`, and no process restarts. [Shard snapshots still fail](../../bugs/damaged-row-restarts-sharded-log-node.md) while the row is live. |
 | 81 | A damaged record stops a single node for good | A | `a_single_node_refuses_writes_that_need_damaged_rows_and_recovers_after_their_deletion` |
 | 82 | A long row that changed in memory is saved and served unnoticed | A | `a_checkpoint_refuses_a_row_with_records_that_has_changed_in_memory` |
-| 83 | A record that changed on disk with a valid CRC is served until the background pass | C | Verify the row's content checksum at each read from disk. |
+| 83 | A record that changed on disk with a valid CRC is served until the background pass | C | A stale or misdirected block fails its first read. [Only a collision of the CRC remains](../../bugs/record-with-colliding-crc-is-served.md); verify the content checksum at each read. |
 | 84 | After a reboot, a single node cannot detect an older copy of its directory | B | That copy is the whole state of the node that it once was. |
-| 85 | A purge leaves centroids that can be a quantized copy of a deleted row | C | Recompute such centroids in the purge. |
+| 85 | A purge leaves centroids that can be a quantized copy of a deleted row | C | [Shown on files.](../../bugs/purge-leaves-centroid-of-deleted-row.md) A purge would have to cluster again. |
 | 86 | Concurrent creations can exceed 10,000 collections | C | Check the count when the command applies. |
 | 87 | Size limits on aliases, keys, text attributes, `$match`, query text and grouped hits | D | A larger request is refused and changes nothing. |
-| 88 | LangChain's add of over 1 MiB is not atomic, nor is its delete of over 10,000 ids | C | Send one staged write. Up to 32 MiB and 10,000 rows, an add needs no change to the node. |
-| 89 | LangChain can undo a concurrent change of `text_attributes` (*run*) | C | [Give the update a condition](../../bugs/langchain-overwrites-concurrent-text-attributes.md). |
+| 88 | LangChain's add of over 1 MiB is not atomic, nor is its delete of over 10,000 ids | C | An add of up to 10,000 rows and 31 MiB [is one write](../../bugs/langchain-large-add-not-atomic.md) unless it times out. Larger ones need a transaction over several requests. |
+| 89 | LangChain can undo a concurrent change of `text_attributes` (*run*) | C | [A new logged command fixes it](../../bugs/langchain-overwrites-concurrent-text-attributes.md), and needs cluster version 5. |
 | 90 | Outside Node, a refused TypeScript write gives `OUTCOME_UNKNOWN` | B | The runtime may resend a request without telling its caller. |
 | 91 | The container files, the dashboard and S3 have not run on the real software | C | Run them there. No fault is known. |
 
@@ -122,7 +122,7 @@ The other entries of the known issues:
 
 | # | Limit | Verdict | Test, argument or smallest fix |
 |--:|---|:-:|---|
-| 92 | One filtered count was too high by one | C | [No cause is known](../../bugs/count-off-by-one.md). Testing each counted row against the filter would exclude a stale index entry. |
+| 92 | One filtered count was too high by one | C | [No cause is known](../../bugs/count-off-by-one.md). A count tests its rows for an estimated 20 ms, and trusts the columns of the index beyond that. |
 | 93 | A replica aborts while it catches up with attribute updates | A | `a_checkpoint_starts_within_entries_that_copy_many_vectors` |
 | 94 | A layout of long strings stays unfinished on small index nodes | A | `little_free_memory_makes_a_checkpoint_due_and_the_writer_wait_for_the_running_one` |
 | 95 | An unacknowledged leader blocks `proceed-without` | A | `a_leader_without_an_acknowledgement_is_forgotten_after_the_contact_timeout` |
@@ -139,6 +139,8 @@ What the latest fixes leave:
 |--:|---|:-:|---|
 | 102 | With one of three members down, a planned reboot of another stops the cluster | C | Let it [hand its final state to the survivor](../../bugs/reboot-with-member-down-stops-majority.md), which vouches for its disk once. |
 | 103 | A unary call without a `request_id` that waits in its sender undoes a later write | B | The library sends it as [a new call](../../bugs/sender-queue-restores-row.md), even on another connection. |
-| 104 | So can a write on a stream that other calls of its connection hold back | C | Apply the rule of 64 to every stream of a connection that was full. |
+| 104 | So can a write on a stream that other calls of its connection hold back | A | `fixed/blocked_connection_restores_row.py`. A stream that its sender has not started belongs to 103. |
 | 105 | Most writes were once refused for 130 s from the start of a purge at 50M rows | C | No cause is confirmed. Pace the purge by the disk's latency. |
 | 106 | An increment's key must allow all collections of its base; `cluster init` needs every seed | B | The key cannot read what is missing, and a silent seed may have a cluster. |
+| 107 | A hybrid search without `exact` can miss one of many equal vectors that is not among the best 1,000 by text | C | [Score all tied rows](../../bugs/hybrid-double-tie-omits-best-row.md), as `exact` does, at an unbounded cost. |
+| 108 | A node that returns to 0.3.0 keeps the quarantines inside a separate volume | C | [Copy them into the data directory](../../bugs/quarantine-fails-on-separate-volumes.md) below version 4, which can fill its disk. |
