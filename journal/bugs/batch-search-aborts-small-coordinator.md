@@ -13,4 +13,4 @@ Each batch left two more mappings of 57 MiB, one on each thread that had held it
 **Tests.** `threads_reuse_the_address_space_that_others_have_freed` kept 272 MiB before the fix. The script is now `tests/known_bugs/fixed/batch_search_aborts_small_coordinator.py`.
 
 Three tests of an update that does not fit relied on the retained address space: it needed 844 MB, and 804 to 934 MB are now free, so one of them failed in 3 of 9 runs.
-Their update now has 3,900 rows instead of 2,800, and needs more than the whole limit.
+Their update now has 3,500 rows instead of 2,800. An independent reviewer (a model) rejected 3,900, which needs more than the whole limit and so does not test the free memory.

@@ -9,4 +9,4 @@ Found by an independent tester of the log (a model). An emptied node rejoined. W
 
 **Cost.** One request to the peer for each revoked confirmation. The confirmation is still absent for that round trip.
 
-**Test.** `only_a_revoked_confirmation_wakes_the_record_exchange`. The tester's script, which depends on timing, passed 20 of 20 runs after the fix.
+**Test.** `only_a_revoked_confirmation_wakes_the_record_exchange`. The tester's script, which depends on timing, passed 20 of 20 runs after the fix. It stays in `tests/known_bugs/timing_dependent`, because of that round trip.

@@ -38,12 +38,15 @@ def find_bug() -> str | None:
         assert wait_until(coordinator.is_ready, 90), coordinator.read_log_tail()
         options = {"k": 1000, "include_attributes": not IS_CONTROL}
         searches = [{"vector": vector, **options} for vector in vectors[:2]]
+        body, statuses = {"searches": searches, "timeout_ms": 10_000}, []
         for index in range(BATCH_COUNT):
-            coordinator.call("notes", "search/batch", {"searches": searches, "timeout_ms": 10_000})
+            statuses.append(coordinator.call("notes", "search/batch", body)[0])
             if wait_until(lambda: not coordinator.is_running(), 0.3):
                 # The harness would report the abort as a setup error.
                 started_processes.remove(coordinator.process)
                 return f"the coordinator exited at batch {index}"
+        # The bug took four answered batches.
+        assert statuses.count(200) >= 4, statuses
     return None
 
 

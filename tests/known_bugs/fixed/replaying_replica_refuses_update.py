@@ -32,7 +32,12 @@ def find_bug() -> str | None:
         for peer in peers:
             peer.start()
         status, response = update.result()
-        return f"the update got {response}" if status == 409 else None
+        if status == 409:
+            return f"the update got {response}"
+        if status != 200:
+            assert status in (429, 503, 504), response
+            node.write_rows("notes", create_update("700"))
+        return None
 
 
 run_check(find_bug)

@@ -144,10 +144,10 @@ async fn an_index_node_with_a_full_disk_keeps_serving() -> Result<()> {
     Ok(())
 }
 
-/// An update needs five times the size of its rows. For this many of 60 KB, that exceeds the whole
-/// rlimit, so the refusal does not depend on how much memory a node uses.
+/// An update needs five times the size of its rows. For this many of 60 KB, that is 92% of the
+/// rlimit, which is more than even an idle node leaves free.
 #[cfg(target_os = "linux")]
-const OVERSIZED_UPDATE_ROW_COUNT: Key = 3900;
+const OVERSIZED_UPDATE_ROW_COUNT: Key = 3500;
 
 #[cfg(target_os = "linux")]
 async fn start_under_rlimit() -> Result<Fixture> {
