@@ -77,6 +77,8 @@ pub(crate) struct Context {
     pub(crate) checksums: Checksums,
     pub(crate) queue: CommandQueue,
     pub(crate) arrival_clock: ArrivalClock,
+    /// Each query that a write has sent to the leader holds a receiver until it ends.
+    pub(crate) leader_queries: watch::Sender<()>,
     pub(crate) local_clock: LocalClock,
     pub(crate) receipt_times: Arc<ReceiptTimes>,
     pub(crate) write_history: Mutex<WriteHistory>,
@@ -154,6 +156,7 @@ impl Context {
             checksums: Checksums::default(),
             queue: CommandQueue::default(),
             arrival_clock: ArrivalClock::default(),
+            leader_queries: watch::Sender::new(()),
             local_clock: LocalClock::new(config.member.replica),
             receipt_times: Arc::default(),
             write_history: Mutex::default(),

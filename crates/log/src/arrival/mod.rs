@@ -35,7 +35,7 @@ use crate::context::Context;
 use crate::health::get_sustained_health;
 use crate::host::{get_simulator, read_boot_time, sleep_until_next_period};
 use crate::proposer::{FORWARD_TIMEOUT, MAX_BATCHES_IN_FLIGHT, estimate_transit_time};
-use crate::transport::{Lane, Request, Response};
+use crate::transport::{Lane, PeerError, Request, Response};
 
 /// A change within this time after a write's position is concurrent with it.
 const MAX_DELAY_MS: i64 = 200;
@@ -152,7 +152,13 @@ pub(crate) async fn renew_position(context: &Arc<Context>, leader: ReplicaId, ti
     fetch_position(context, leader, Lane::Control, timeout).await;
 }
 
-async fn fetch_position(context: &Arc<Context>, leader: ReplicaId, lane: Lane, timeout: Duration) {
+/// Returns false if a request was sent on `lane` and got no response.
+async fn fetch_position(
+    context: &Arc<Context>,
+    leader: ReplicaId,
+    lane: Lane,
+    timeout: Duration,
+) -> bool {
     let is_supported = leader == context.get_replica()
         || context.required_version.get() >= ClusterVersion::V4
         || context
@@ -161,15 +167,17 @@ async fn fetch_position(context: &Arc<Context>, leader: ReplicaId, lane: Lane, t
             .get(&leader)
             .is_some_and(|build| build.max_cluster_version >= ClusterVersion::V4.to_number());
     let sent_at = read_boot_time();
-    if is_supported
-        && let Ok(Response::Position(position)) = context
-            .call_leader(lane, Request::FetchPosition, timeout)
-            .await
-    {
+    if !is_supported {
+        return true;
+    }
+    let response = context.call_leader(lane, Request::FetchPosition, timeout);
+    let response = response.await;
+    if let Ok(Response::Position(position)) = response {
         context
             .arrival_clock
             .record_position(position, sent_at, read_boot_time());
     }
+    matches!(response, Ok(_) | Err(PeerError::Refused(_)))
 }
 
 /// Records the outages of this node. It never returns.
@@ -194,19 +202,29 @@ async fn monitor_forwarding(context: &Arc<Context>) {
 
     loop {
         sleep_until_next_period(ArrivalClock::POLL_INTERVAL).await;
-        let leader = context.view.borrow().leader;
-        // A staged write waits for its steps, and a costly one for others, outside the queue.
-        let may_await_batch = context.arrival_clock.has_arrivals()
-            && context.batch_permits.available_permits() < MAX_BATCHES_IN_FLIGHT;
-        if let Some(leader) = leader.filter(|&leader| leader != context.get_replica())
-            && (context.queue.get_size() > 0 || may_await_batch)
-        {
+        if let Some(leader) = find_awaited_leader(context) {
             let duration = 2 * estimate_transit_time(context, leader);
             (context.arrival_clock).record_probe_start(read_boot_time(), duration);
             let _guard = ProbeGuard(&context.arrival_clock);
-            fetch_position(context, leader, Lane::Forwarding, FORWARD_TIMEOUT).await;
+            // A connection that is reset fails each attempt at once, so the attempts form one probe.
+            while !fetch_position(context, leader, Lane::Forwarding, FORWARD_TIMEOUT).await
+                && find_awaited_leader(context) == Some(leader)
+            {
+                sleep_until_next_period(ArrivalClock::POLL_INTERVAL).await;
+            }
         }
     }
+}
+
+/// Returns the leader if it is another node, and writes may wait for the forwarding connection to it.
+fn find_awaited_leader(context: &Context) -> Option<ReplicaId> {
+    // Outside the queue, a staged write waits for its steps, a costly one for others, and any for a query.
+    let has_requests = context.batch_permits.available_permits() < MAX_BATCHES_IN_FLIGHT
+        || context.leader_queries.receiver_count() > 0;
+    let is_awaited =
+        context.queue.get_size() > 0 || context.arrival_clock.has_arrivals() && has_requests;
+    let leader = context.view.borrow().leader;
+    leader.filter(|&leader| is_awaited && leader != context.get_replica())
 }
 
 /// Records this node's contacts with a leader or, as the leader, with a quorum.

@@ -98,7 +98,13 @@ async fn a_delayed_write_conflicts_with_an_uncommitted_entry() {
 }
 
 /// Relays connections to `address`, and holds their requests while `is_blocked` is true.
-async fn run_proxy(listener: TcpListener, address: String, is_blocked: watch::Sender<bool>) {
+/// With `should_close`, it closes their connections instead.
+async fn run_proxy(
+    listener: TcpListener,
+    address: String,
+    is_blocked: watch::Sender<bool>,
+    should_close: bool,
+) {
     while let Ok((mut client, _)) = listener.accept().await {
         let mut server = TcpStream::connect(&address).await.unwrap();
         let mut is_blocked = is_blocked.subscribe();
@@ -110,6 +116,9 @@ async fn run_proxy(listener: TcpListener, address: String, is_blocked: watch::Se
             let relay_requests = async {
                 let mut buffer = [0; 4096];
                 while let length @ 1.. = requests.read(&mut buffer).await? {
+                    if should_close && *is_blocked.borrow() {
+                        break;
+                    }
                     drop(is_blocked.wait_for(|is_blocked| !is_blocked).await);
                     server.write_all(&buffer[..length]).await?;
                 }
@@ -123,16 +132,33 @@ async fn run_proxy(listener: TcpListener, address: String, is_blocked: watch::Se
     }
 }
 
-/// An upsert waits for a blocked forwarding connection: in the queue if `is_queued`, and otherwise
-/// for the result of an earlier command, as the commit of a staged write does.
-async fn assert_row_stays_deleted(is_queued: bool) {
-    let mut cluster = Cluster::create(3, |_| {}).await;
-    let is_blocked: [watch::Sender<bool>; 3] = Default::default();
+/// How an upsert waits for a blocked forwarding connection.
+#[derive(Clone, Copy, PartialEq)]
+enum WaitKind {
+    Queue,
+    /// For the result of an earlier command, as the commit of a staged write does.
+    Step,
+    /// For the leader's answer to a query.
+    Query,
+    /// For a query whose attempts fail at once.
+    FailingQuery,
+}
+
+async fn assert_row_stays_deleted(kind: WaitKind) {
+    // With two voters, no election can replace a leader whose requests are the only ones that arrive.
+    let mut cluster = Cluster::create(2, |_| {}).await;
+    let is_blocked: [watch::Sender<bool>; 2] = Default::default();
     for (node, is_blocked) in cluster.nodes.iter_mut().zip(&is_blocked) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = node.get_url().replace("http://", "");
         node.config.member.url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(run_proxy(listener, address, is_blocked.clone()));
+        let should_close = kind == WaitKind::FailingQuery;
+        tokio::spawn(run_proxy(
+            listener,
+            address,
+            is_blocked.clone(),
+            should_close,
+        ));
     }
     let urls = cluster.list_urls();
     for node in &mut cluster.nodes {
@@ -150,14 +176,23 @@ async fn assert_row_stays_deleted(is_queued: bool) {
     // The leader's heartbeats still arrive, on the connections that it has opened.
     is_blocked[order[0]].send_replace(true);
     let (log, deadline) = (follower.get_log(), Instant::now() + TIMEOUT);
-    // 16 of these take all permits for batches in flight.
-    for _ in 0..if is_queued { 20 } else { 1 } {
+    let command_count = match kind {
+        // 16 of these take all permits for batches in flight.
+        WaitKind::Queue => 20,
+        WaitKind::Step => 1,
+        WaitKind::Query | WaitKind::FailingQuery => {
+            let log = log.clone();
+            tokio::spawn(async move { log.count_collections(deadline).await });
+            0
+        }
+    };
+    for _ in 0..command_count {
         tokio::spawn(log.submit(encode_upsert("other"), deadline));
         tokio::time::sleep(Duration::from_millis(12)).await;
     }
     let arrival = log.get_arrival_clock().create_arrival(read_boot_time());
     let submit_upsert = || log.submit_write(encode_upsert("row"), Some(arrival), deadline);
-    let queued_upsert = is_queued.then(submit_upsert);
+    let queued_upsert = (kind == WaitKind::Queue).then(submit_upsert);
     tokio::time::sleep(3 * MIN_STALL_DURATION).await;
     leader.commit(encode_delete("row")).await;
     is_blocked[order[0]].send_replace(false);
@@ -169,10 +204,20 @@ async fn assert_row_stays_deleted(is_queued: bool) {
 
 #[tokio::test]
 async fn a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row() {
-    assert_row_stays_deleted(true).await;
+    assert_row_stays_deleted(WaitKind::Queue).await;
 }
 
 #[tokio::test]
 async fn a_write_that_waits_for_a_blocked_step_restores_no_row() {
-    assert_row_stays_deleted(false).await;
+    assert_row_stays_deleted(WaitKind::Step).await;
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_a_blocked_query_restores_no_row() {
+    assert_row_stays_deleted(WaitKind::Query).await;
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_a_failing_query_restores_no_row() {
+    assert_row_stays_deleted(WaitKind::FailingQuery).await;
 }
