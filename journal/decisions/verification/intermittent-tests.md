@@ -15,6 +15,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 | `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits`, on less than one core | [The indexer and the I/O threads waited for starved threads](../../bugs/starved-threads-block-indexer-and-sockets.md) |
 | `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults` and `keeps_promises_through_interrupted_transfers`, on a saturated disk | [A purge ran all its steps in sequence](../../bugs/purge-steps-run-in-sequence.md) |
 | Sharded runs of `faults_quick` whose shard map did not settle | [An obsolete training delayed the requested one](../../bugs/obsolete-training-delays-resharding.md) |
+| `a_returning_follower_pulls_from_its_zone`, for some seeds | [The leader repeated a large append](../../bugs/leader-repeats-large-append.md) |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
 
@@ -35,6 +36,9 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `a_repeat_of_each_command_gets_its_first_result_under_overload` | It required the message of a shed repeat, and got the first copy's. That is right once the overload ends: after the fault's 60 s, or while the peers' reports are 2 s old. The run took 73 s. | The fault outlasts the test, which waits for a shed repeat. Any other result fails it at once. |
 | `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | Once, the source was the leader. By reading, its request can reach a restarted node before any report of the follower, which then counts as down. 145 further runs did not reproduce it. | The leader reaches the node only after that report. |
 | Upgrade tests that use the same archive, without a `/dev/shm` for each test | [Nodes no longer remove flush records](../../bugs/neighbor-removes-flush-record.md), so the archive's second copy was rightly seen as a rollback. CI's isolation hid it. | The fixture removes its nodes' records. |
+| `concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks` | After a stall of 200 ms, a node [rightly refuses](../log/delayed-writes.md) a write without a `request_id` whose row has changed. With eight runs on one core, all failed. | It runs on the simulated clock, with the same faults and number of writes, and allows no error. On real processes, which include an index node, `every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks` requires 100 acknowledged writes from each node while all keep writing. It allows refusals. |
+| `stream_answers_each_request_once_and_then_ends` | Its three frames wrote the same rows without a `request_id`, so a stall refused some or ended the stream. With 24 runs on one core, 10 failed. | Each write has a `request_id`. In `waiting_read_does_not_block_its_stream` and `each_write_of_a_frame_has_its_own_result`, which had not failed, each has its own row. |
+| The tests of a write that waits for a blocked forwarding connection | If load replaced the leader during the block, the former leader could not commit the delete. | The cluster has two voters, so the blocked follower cannot be elected. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere

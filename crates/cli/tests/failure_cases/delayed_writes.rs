@@ -1,13 +1,14 @@
 //! A delayed write without a `request_id` never undoes the writes that overtook it.
 
-use std::time::Duration;
+use std::cell::RefCell;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::transport::{Method, Reply};
-use tidegate_check::wait::wait_until;
+use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
 use tidegate_client::proto::{Upsert, WriteRequest};
 use tidegate_client::{Connection, ConnectionOptions};
 use tokio::task::JoinHandle;
@@ -175,8 +176,11 @@ async fn a_delayed_write_applies_unless_it_conflicts() -> Result<()> {
     Ok(())
 }
 
+/// A busy machine stalls the nodes, which then rightly refuse writes of a contended row. The
+/// simulation's `concurrent-writes` scenario has no stalls, and allows no refusal.
 #[tokio::test]
-async fn concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks() -> Result<()> {
+async fn every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks() -> Result<()> {
+    const WRITE_COUNT: usize = 100;
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(1, 1)).await?;
     let (_, follower) = fixture.find_roles().await?;
@@ -184,16 +188,29 @@ async fn concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks() -> 
     fixture.cluster.nodes[follower]
         .inject_faults(faults)
         .await?;
-    let write_repeatedly = async |client| {
-        for _ in 0..100 {
+    // Every client writes until the end, so a node that dates its writes too early is always refused.
+    let success_counts = RefCell::new(vec![0; fixture.clients.len()]);
+    let is_complete = || (success_counts.borrow().iter()).all(|&count| count >= WRITE_COUNT);
+    let write_repeatedly = async |(index, client): (usize, &Client)| {
+        let (deadline, mut refusal_count) = (Instant::now() + PROGRESS_TIMEOUT, 0);
+        while !is_complete() {
             let reply = start_upserts(client, 0..1).await??;
-            ensure!(reply.get_error_code().is_none(), "{reply:?}");
+            let success_count = &mut success_counts.borrow_mut()[index];
+            match reply.get_error_code() {
+                None => *success_count += 1,
+                Some("UNAVAILABLE" | "OUTCOME_UNKNOWN") => refusal_count += 1,
+                Some(_) => bail!("{reply:?}"),
+            }
+            ensure!(
+                refusal_count <= *success_count || Instant::now() < deadline,
+                "node {index} accepted {success_count} writes and refused {refusal_count}: {reply:?}"
+            );
         }
         Ok(())
     };
     // The follower learns of the last tick long after the leader applied it.
     sleep(Duration::from_secs(2)).await;
-    try_join_all(fixture.clients.iter().map(write_repeatedly)).await?;
+    try_join_all(fixture.clients.iter().enumerate().map(write_repeatedly)).await?;
     Ok(())
 }
 

@@ -62,7 +62,7 @@ async fn each_write_of_a_frame_has_its_own_result() {
             0 => write.upserts[0].vector.push(1.0),
             1 => write.upserts[0].attributes = "{".to_owned(),
             2 => write.collection = "missing".to_owned(),
-            3 => write.deletes.push("other".to_owned()),
+            3 => write.deletes.push(format!("other{index}")),
             _ => {}
         }
         write

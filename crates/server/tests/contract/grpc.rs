@@ -240,7 +240,12 @@ async fn stream_answers_each_request_once_and_then_ends() {
     assert_eq!(frames.message().await.unwrap().unwrap().responses, []);
 
     let create_body = |id: u64| match id % 3 {
-        0 => Some(create_write(&id.to_string(), &[1.0, id as f32]).into_body()),
+        0 => {
+            let mut write = create_write(&id.to_string(), &[1.0, id as f32]);
+            // Without it, a stall of the node can refuse the write or end the stream.
+            write.options.get_or_insert_default().request_id = uuid::Uuid::now_v7().to_string();
+            Some(write.into_body())
+        }
         1 => Some(StatusRequest {}.into_body()),
         _ => None,
     };
@@ -275,7 +280,8 @@ async fn waiting_read_does_not_block_its_stream() {
         &[1.0, 0.0],
         written["token"].as_str().unwrap(),
     ));
-    for result in join_all((0..100).map(|_| stream.call(create_write("b", &[0.0, 1.0])))).await {
+    let writes = (0..100).map(|index| stream.call(create_write(&format!("b{index}"), &[0.0, 1.0])));
+    for result in join_all(writes).await {
         result.unwrap();
     }
     node.set_faults(json!({})).await;
