@@ -61,7 +61,7 @@ It passes on 0.3.0, which keeps no log for a silent receiver.
 
 These runs of `faults_quick` broke no promise, but missed a limit of 90 s while they made progress. The tests were not changed.
 
-**A disk that other programs saturate.** An `fsync` of one byte took 0.24 to 0.55 s. A purge still needs about 70 flushes in sequence, and the lease of a killed receiver can add 30 s.
+**A disk that other programs saturate.** An `fsync` of one byte took 0.24 to 0.55 s. A purge still needs about 80 flushes in sequence, and the lease of a killed receiver can add 30 s.
 
 | Test | Failure | What is known |
 |---|---|---|

@@ -196,10 +196,19 @@ async fn assert_row_stays_deleted(kind: WaitKind) {
     tokio::time::sleep(3 * MIN_STALL_DURATION).await;
     leader.commit(encode_delete("row")).await;
     is_blocked[order[0]].send_replace(false);
-    let result = queued_upsert.unwrap_or_else(submit_upsert).await;
+    let mut error = (queued_upsert.unwrap_or_else(submit_upsert).await).unwrap_err();
+    // An election can fail the upsert first. A copy with the same arrival is then refused.
+    while !error.is_overtaken_write() {
+        assert!(
+            error.code.is_retryable() && Instant::now() < deadline,
+            "{error}"
+        );
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        error = submit_upsert().await.unwrap_err();
+    }
     leader.upsert("other").await;
     cluster.wait_until_converged().await;
-    assert!(!leader.has_row("row"), "{result:?}");
+    assert!(!leader.has_row("row"));
 }
 
 #[tokio::test]
