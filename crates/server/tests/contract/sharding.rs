@@ -88,7 +88,9 @@ async fn write_rows(node: &TestNode, seed: u64) -> Value {
         json!({"id": format!("row-{index}"), "vector": [angle.cos(), angle.sin()], "attributes": {"group": index % 50}})
     };
     let upserts: Vec<_> = (0..ROW_COUNT).map(create_row).collect();
-    let reply = node.post(WRITE, json!({"upserts": upserts})).await;
+    // Without a `request_id`, a stall can make the write conflict with the previous one.
+    let body = json!({"upserts": upserts, "request_id": uuid::Uuid::now_v7().to_string()});
+    let reply = node.post(WRITE, body).await;
     reply.expect_success()["token"].take()
 }
 
