@@ -36,7 +36,7 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `a_repeat_of_each_command_gets_its_first_result_under_overload` | It required the message of a shed repeat, and got the first copy's. That is right once the overload ends: after the fault's 60 s, or while the peers' reports are 2 s old. The run took 73 s. | The fault outlasts the test, which waits for a shed repeat. Any other result fails it at once. |
 | `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | Once, the source was the leader. By reading, its request can reach a restarted node before any report of the follower, which then counts as down. 145 further runs did not reproduce it. | The leader reaches the node only after that report. |
 | Upgrade tests that use the same archive, without a `/dev/shm` for each test | [Nodes no longer remove flush records](../../bugs/neighbor-removes-flush-record.md), so the archive's second copy was rightly seen as a rollback. CI's isolation hid it. | The fixture removes its nodes' records. |
-| `concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks` | After a stall of 200 ms, a node [rightly refuses](../log/delayed-writes.md) a write without a `request_id` whose row has changed. With eight runs on one core, all failed. | It runs on the simulated clock, with the same faults and number of writes, and allows no error. On real processes, which include an index node, `every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks` requires 100 acknowledged writes from each node while all keep writing. It allows refusals. |
+| `concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks` | After a stall of 200 ms, a node [rightly refuses](../log/delayed-writes.md) a write without a `request_id` whose row has changed. With eight runs on one core, all failed. | It runs on the simulated clock, with the same faults on three log nodes, and allows no error. On real processes, which include an index node, `every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks` sends at least 100 writes to each node. It allows a refusal only within 200 ms of a reply that took 200 ms. An independent reviewer (a model) rejected a first version that allowed any refusals, and proposed this. Neither test was run on a broken build. |
 | `stream_answers_each_request_once_and_then_ends` | Its three frames wrote the same rows without a `request_id`, so a stall refused some or ended the stream. With 24 runs on one core, 10 failed. | Each write has a `request_id`. In `waiting_read_does_not_block_its_stream` and `each_write_of_a_frame_has_its_own_result`, which had not failed, each has its own row. |
 | `searches_are_snapshots_while_rows_and_the_layout_change` | It rewrites its rows in a loop, and a write without a `request_id` was refused as delayed. A stalled node cannot tell that it followed the previous one. | The writes have a `request_id`. |
 | The tests of a write that waits for a blocked forwarding connection | If load replaced the leader during the block, the former leader could not commit the delete. | The cluster has two voters, so the blocked follower cannot be elected. |

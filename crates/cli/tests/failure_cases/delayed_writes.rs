@@ -1,6 +1,6 @@
 //! A delayed write without a `request_id` never undoes the writes that overtook it.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::transport::{Method, Reply};
-use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
+use tidegate_check::wait::wait_until;
 use tidegate_client::proto::{Upsert, WriteRequest};
 use tidegate_client::{Connection, ConnectionOptions};
 use tokio::task::JoinHandle;
@@ -176,11 +176,13 @@ async fn a_delayed_write_applies_unless_it_conflicts() -> Result<()> {
     Ok(())
 }
 
-/// A busy machine stalls the nodes, which then rightly refuse writes of a contended row. The
-/// simulation's `concurrent-writes` scenario has no stalls, and allows no refusal.
+/// A busy machine stalls the nodes, which then rightly refuse writes of a contended row. So a refusal
+/// is allowed only at a stall that the clients have measured. The simulation's `concurrent-writes`
+/// scenario has no stalls, and allows no refusal.
 #[tokio::test]
 async fn every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks() -> Result<()> {
     const WRITE_COUNT: usize = 100;
+    const STALL_DURATION: Duration = Duration::from_millis(200);
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(1, 1)).await?;
     let (_, follower) = fixture.find_roles().await?;
@@ -188,29 +190,41 @@ async fn every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_cloc
     fixture.cluster.nodes[follower]
         .inject_faults(faults)
         .await?;
-    // Every client writes until the end, so a node that dates its writes too early is always refused.
-    let success_counts = RefCell::new(vec![0; fixture.clients.len()]);
-    let is_complete = || (success_counts.borrow().iter()).all(|&count| count >= WRITE_COUNT);
-    let write_repeatedly = async |(index, client): (usize, &Client)| {
-        let (deadline, mut refusal_count) = (Instant::now() + PROGRESS_TIMEOUT, 0);
-        while !is_complete() {
+    // Every client writes until the end, so a stall of any node delays some reply.
+    let unfinished_count = Cell::new(fixture.clients.len());
+    let write_repeatedly = async |client| {
+        let (mut writes, mut start_time) = (Vec::new(), Instant::now());
+        while unfinished_count.get() > 0 {
             let reply = start_upserts(client, 0..1).await??;
-            let success_count = &mut success_counts.borrow_mut()[index];
-            match reply.get_error_code() {
-                None => *success_count += 1,
-                Some("UNAVAILABLE" | "OUTCOME_UNKNOWN") => refusal_count += 1,
-                Some(_) => bail!("{reply:?}"),
-            }
-            ensure!(
-                refusal_count <= *success_count || Instant::now() < deadline,
-                "node {index} accepted {success_count} writes and refused {refusal_count}: {reply:?}"
-            );
+            let end_time = Instant::now();
+            writes.push((
+                std::mem::replace(&mut start_time, end_time),
+                end_time,
+                reply,
+            ));
+            unfinished_count.update(|count| count - usize::from(writes.len() == WRITE_COUNT));
         }
-        Ok(())
+        anyhow::Ok(writes)
     };
     // The follower learns of the last tick long after the leader applied it.
     sleep(Duration::from_secs(2)).await;
-    try_join_all(fixture.clients.iter().enumerate().map(write_repeatedly)).await?;
+    let writes = try_join_all(fixture.clients.iter().map(write_repeatedly)).await?;
+    let writes = Vec::from_iter(writes.into_iter().flatten());
+    let stalls = Vec::from_iter(
+        writes
+            .iter()
+            .filter(|(start, end, _)| *end - *start >= STALL_DURATION),
+    );
+    println!("{} of {} writes were slow", stalls.len(), writes.len());
+    for (start_time, end_time, reply) in &writes {
+        let is_stalled = (stalls.iter())
+            .any(|(start, end, _)| start <= end_time && *start_time <= *end + STALL_DURATION);
+        match reply.get_error_code() {
+            None => {}
+            Some("UNAVAILABLE" | "OUTCOME_UNKNOWN") if is_stalled => {}
+            Some(_) => bail!("{reply:?}"),
+        }
+    }
     Ok(())
 }
 
