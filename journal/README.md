@@ -181,11 +181,14 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
+- [A bulk write that a short partition holds in transit restores a deleted row](bugs/bulk-write-passes-short-partition.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [A replica with a wrong row serves it throughout a dispute](bugs/disputed-replica-serves-wrong-row.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
+- [A large write through an index node restores a deleted row after a short outage](bugs/index-node-write-passes-short-outage.md)
+- [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
 - [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
 - [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
@@ -196,7 +199,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
+- [A delete that 0.3.0 applied can get `INVALID_ARGUMENT` when it is repeated on 0.4.0](bugs/repeat-after-upgrade-denies-applied-delete.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
+- [A replay asks the members of its checkpoint for a damaged row](bugs/replay-asks-former-members-for-damaged-row.md)
+- [A single node's result files are flushed one at a time](bugs/result-files-serialize-writes.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
 ## Fixed bugs
@@ -469,6 +475,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An idle node answers OVERLOADED forever to a large read](bugs/large-response-is-overloaded-forever.md)
 - [One write larger than the index nodes' free memory makes them discard their copies](bugs/large-write-discards-index-copies.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bugs/leader-certificate-stops-shards.md)
+- [A write that waits for a query to the leader undoes a later write](bugs/leader-query-hides-blocked-forwarding.md)
+- [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
 - [Replacing the leader stops writes for as long as one follower lags](bugs/leader-replacement-stalls-writes.md)
 - [A leader whose entries did not arrive kept leading](bugs/leader-that-cannot-replicate-keeps-leading.md)
 - [After a reboot, a single node waited for an entry that only its learner had](bugs/learner-blocks-sole-voter-after-reboot.md)

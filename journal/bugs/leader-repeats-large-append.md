@@ -12,3 +12,5 @@ The first suspicion was that no relay is found for an append that ends with a ne
 **Cost.** One more round trip at the start of such a stream.
 
 **Test.** `the_leader_repeats_no_large_append_to_a_follower_that_refuses_it` fails for each of its six seeds without the fix. `a_returning_follower_pulls_from_its_zone` is unchanged.
+
+**Limit.** An independent reviewer (a model) noted that a follower without disk space accepts the empty probe and refuses the entries, so the leader still repeats them for it.

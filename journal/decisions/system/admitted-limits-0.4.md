@@ -144,3 +144,4 @@ What the latest fixes leave:
 | 106 | An increment's key must allow all collections of its base; `cluster init` needs every seed | B | The key cannot read what is missing, and a silent seed may have a cluster. |
 | 107 | A hybrid search without `exact` can miss one of many equal vectors that is not among the best 1,000 by text | C | [Score all tied rows](../../bugs/hybrid-double-tie-omits-best-row.md), as `exact` does, at an unbounded cost. |
 | 108 | A node that returns to 0.3.0 keeps the quarantines inside a separate volume | C | [Copy them into the data directory](../../bugs/quarantine-fails-on-separate-volumes.md) below version 4, which can fill its disk. |
+| 109 | The delay of a large write without a `request_id` can go unseen | C | [Allow transit time only while bytes keep arriving.](../../bugs/bulk-write-passes-short-partition.md) |

@@ -31,3 +31,16 @@ The same command with seed 7207 alternated 07addaee with 0bae6e74. Every run pas
 | 0bae6e74 | 2.20, 1.99, 2.07 | 0.974, 0.973, 0.971 | 13, 11, 12 | 21, 20, 21 | 27, 26, 27 |
 
 The difference is within the noise. This workload has no records, text, import or backup, whose costs are described in the bugs' entries but were not measured.
+
+## The fixes after 472b1dc7
+
+The same command with seed 1 alternated 472b1dc7 with 876a7748. Every run exited with 0. Only the total CPU time and the last three seconds of each report were kept, and those had no failed request.
+
+| Build | CPU of the whole run, with the bulk load and the clients, s | Highest search p99 of those seconds, ms | Recall@10 in those seconds |
+|---|---|---|---|
+| 472b1dc7 | 1,014, 982, 937 | 20, 15, 12 | 0.964 to 0.981 |
+| 876a7748 | 1,034, 942, 898 | 92, 19, 17 | 0.967 to 0.986 |
+
+The CPU time is within the noise. In the run with 92 ms, the machine's virtual CPUs waited 124 s for the host, and the load generator was late too.
+The workload has no long strings, text, counts or rlimit. For those, see the entries of [result files](../../bugs/result-files-serialize-writes.md), [BM25](../../bugs/bm25-counts-deleted-rows.md) and [ties](../../bugs/hybrid-double-tie-omits-best-row.md).
+On a busy machine, a tester (a model) saw about 25% fewer large writes and scans under an rlimit, in one pair of runs. Another saw imports of 8.4 to 10.4 s against 5.7 to 10.0 s.
