@@ -192,6 +192,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
 - [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
+- [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [A search can miss an own row that the token no longer names](bugs/older-own-rows-can-be-missed.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
@@ -476,7 +477,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One write larger than the index nodes' free memory makes them discard their copies](bugs/large-write-discards-index-copies.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bugs/leader-certificate-stops-shards.md)
 - [A write that waits for a query to the leader undoes a later write](bugs/leader-query-hides-blocked-forwarding.md)
-- [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
 - [Replacing the leader stops writes for as long as one follower lags](bugs/leader-replacement-stalls-writes.md)
 - [A leader whose entries did not arrive kept leading](bugs/leader-that-cannot-replicate-keeps-leading.md)
 - [After a reboot, a single node waited for an entry that only its learner had](bugs/learner-blocks-sole-voter-after-reboot.md)

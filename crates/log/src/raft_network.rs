@@ -37,8 +37,6 @@ const WINDOW_BYTES: usize = 32 << 20;
 /// Pulled bytes count this many times, so that catching up builds no long queues in the network.
 const PULL_WEIGHT: usize = 6;
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
-/// A stream's first append with at least this many bytes of entries follows a probe without entries.
-const MIN_PROBED_BYTES: usize = 64 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -207,7 +205,6 @@ impl NetStreamAppend<Types> for RaftClient {
                 connection: connection.inspect_err(|error| self.record_failure(error))?,
                 client: self,
                 deferred: None,
-                probed: None,
                 input,
                 is_input_finished: false,
                 in_flight: FuturesOrdered::new(),
@@ -233,8 +230,6 @@ struct Pipeline<'a, S> {
     /// A request that only announces a commit, and the time until which it waits for one with
     /// entries to replace it. In a busy cluster that halves the messages.
     deferred: Option<(AppendRequest, Instant)>,
-    /// The first request, which is sent only if the follower accepts its probe.
-    probed: Option<AppendRequest>,
     input: S,
     is_input_finished: bool,
     in_flight: FuturesOrdered<BoxFuture<'static, Completion>>,
@@ -267,10 +262,6 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
                     self.window_bytes = WINDOW_BYTES;
                     self.record_response(&response);
                     let result = response.and_then(|response| response.into_append_result(vote));
-                    if let (Some(request), Ok(Ok(_))) = (self.probed.take(), &result) {
-                        self.send(request);
-                        continue;
-                    }
                     if let Err(error) = &result {
                         self.client.record_failure(error);
                         self.abandon();
@@ -324,23 +315,8 @@ impl<S: Stream<Item = AppendRequest> + Unpin> Pipeline<'_, S> {
                 let end = replaced.map_or_else(|| Instant::now() + interval, |(_, end)| end);
                 self.deferred = Some((request, end));
             }
-            _ if self.window_bytes < WINDOW_BYTES => self.send_first(request),
             _ => self.send(request),
         }
-    }
-
-    /// A follower that is starting refuses every append, and the leader repeats the first one after
-    /// each [`RETRY_INTERVAL`]. So a large one waits for a probe, after which it can also be relayed.
-    fn send_first(&mut self, request: AppendRequest) {
-        let entry_bytes: usize = request.entries.iter().map(estimate_entry_size).sum();
-        if entry_bytes < MIN_PROBED_BYTES {
-            return self.send(request);
-        }
-        self.send(AppendRequest {
-            entries: Vec::new(),
-            ..request
-        });
-        self.probed = Some(request);
     }
 
     fn send_deferred(&mut self) {

@@ -95,16 +95,6 @@ fn a_returning_follower_pulls_from_its_zone() {
 }
 
 #[test]
-fn the_leader_repeats_no_large_append_to_a_follower_that_refuses_it() {
-    assert_scenario_passes("refusing-follower", 5);
-}
-
-#[test]
-fn concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks() {
-    assert_scenario_passes("concurrent-writes", 3);
-}
-
-#[test]
 fn the_seed_determines_the_history() {
     let [first, second, other] = [7, 7, 8].map(|seed| {
         let (has_passed, output) =

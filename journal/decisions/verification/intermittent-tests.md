@@ -15,7 +15,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 | `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits`, on less than one core | [The indexer and the I/O threads waited for starved threads](../../bugs/starved-threads-block-indexer-and-sockets.md) |
 | `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults` and `keeps_promises_through_interrupted_transfers`, on a saturated disk | [A purge ran all its steps in sequence](../../bugs/purge-steps-run-in-sequence.md) |
 | Sharded runs of `faults_quick` whose shard map did not settle | [An obsolete training delayed the requested one](../../bugs/obsolete-training-delays-resharding.md) |
-| `a_returning_follower_pulls_from_its_zone`, for some seeds | [The leader repeated a large append](../../bugs/leader-repeats-large-append.md) |
+| `a_returning_follower_pulls_from_its_zone`, for some seeds | [The leader repeats a large append](../../bugs/leader-repeats-large-append.md), which is still open |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use tidegate_core::Command;
 use tidegate_core::command::{Operation, Upsert, Write};
-use tidegate_log::host::read_boot_time;
 use tidegate_log::{ClusterSecret, LogConfig, LogFaults, LogStatus, ReplicaId};
 
 use crate::RECOVERY_TIMEOUT;
@@ -22,7 +21,6 @@ const SLOW_LINK_DELAY: Duration = Duration::from_millis(60);
 const VERY_SLOW_LINK_DELAY: Duration = Duration::from_millis(500);
 const VERY_SLOW_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const MISSED_WRITE_COUNT: usize = 18;
-const CONCURRENT_WRITES_PER_REPLICA: usize = 100;
 
 /// A fault, and the expected reaction to it.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -37,10 +35,6 @@ pub enum Scenario {
     VerySlowLinks,
     /// A follower gets most of the entries that it has missed from its zone, not from the leader.
     ReturningFollower,
-    /// So does one that refuses appends for 1 s after its start.
-    RefusingFollower,
-    /// Concurrent writes of one row without a `request_id` all succeed, also on a follower that lags and has a wrong clock.
-    ConcurrentWrites,
 }
 
 /// Runs `scenario` on the new `cluster`, beside the workload.
@@ -114,22 +108,7 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
         }
         Scenario::ReturningFollower => {
             workload.stop();
-            check_follower_pulls_from_zone(cluster, leader, followers[0], Duration::ZERO)
-        }
-        Scenario::RefusingFollower => {
-            workload.stop();
-            check_follower_pulls_from_zone(cluster, leader, followers[0], Duration::from_secs(1))
-        }
-        Scenario::ConcurrentWrites => {
-            workload.stop();
-            nodes.get_machine(followers[0]).borrow_mut().log_faults = LogFaults {
-                log_delivery_delay: Duration::from_millis(600),
-                clock_offset_ms: -3_600_000,
-                ..LogFaults::default()
-            };
-            // The follower learns of the last tick long after the leader applied it.
-            cluster.run_for(Duration::from_secs(2))?;
-            check_concurrent_writes_succeed(cluster)
+            check_follower_pulls_from_zone(cluster, leader, followers[0])
         }
     }
 }
@@ -173,37 +152,10 @@ fn check_write_commits(cluster: &mut Cluster, replica: ReplicaId) -> turmoil::Re
     cluster.run_until("a write", VERY_SLOW_WRITE_TIMEOUT, |_| is_committed.get())
 }
 
-/// Writes one row through all replicas at once, without a `request_id`, and fails on any error.
-fn check_concurrent_writes_succeed(cluster: &mut Cluster) -> turmoil::Result {
-    let results = Rc::new(RefCell::new(Vec::new()));
-    let replica_count = cluster.nodes.get_count();
-    for replica in 0..replica_count {
-        let node = cluster.nodes.get_node(replica).expect("the replica runs");
-        let (log, results) = (node.log.clone(), results.clone());
-        node.start_task(async move {
-            for _ in 0..CONCURRENT_WRITES_PER_REPLICA {
-                let arrival = log.get_arrival_clock().create_arrival(read_boot_time());
-                let command = encode_write(&["row".into()]).into();
-                let deadline = Instant::now() + RECOVERY_TIMEOUT;
-                let result = log.submit_write(command, Some(arrival), deadline).await;
-                results.borrow_mut().push(result);
-            }
-        });
-    }
-    cluster.run_until("the writes", RECOVERY_TIMEOUT, |_| {
-        results.borrow().len() == replica_count as usize * CONCURRENT_WRITES_PER_REPLICA
-    })?;
-    for result in results.take() {
-        result?;
-    }
-    Ok(())
-}
-
 fn check_follower_pulls_from_zone(
     cluster: &mut Cluster,
     leader: ReplicaId,
     follower: ReplicaId,
-    refusal_duration: Duration,
 ) -> turmoil::Result {
     let nodes = cluster.nodes.clone();
     let get_machine = || nodes.get_machine(follower).borrow_mut();
@@ -231,12 +183,7 @@ fn check_follower_pulls_from_zone(
         }
     }
     let initial_bytes = node.log.get_status().sent_bytes;
-    // The follower refuses appends until the other followers have reported to it.
-    get_machine().log_faults.blocked_inbound =
-        (0..nodes.get_count()).filter(|&r| r != leader).collect();
     cluster.simulation.bounce(get_host_name(follower));
-    cluster.run_for(refusal_duration)?;
-    get_machine().log_faults = LogFaults::default();
     cluster.run_until("the catch-up", RECOVERY_TIMEOUT, |nodes| {
         nodes.are_all_voting() && nodes.get_common_snapshot().is_some()
     })?;
