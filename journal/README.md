@@ -193,6 +193,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
 - [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
+- [A write that queries a leader in a minority can undo a later write](bugs/minority-leader-hides-query-delay.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [A search can miss an own row that the token no longer names](bugs/older-own-rows-can-be-missed.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)

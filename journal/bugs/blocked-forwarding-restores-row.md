@@ -13,3 +13,5 @@ A request that takes 200 ms more than twice the expected transit time counts as 
 **Limit.** The expected transit time includes 4 µs for each byte of the bulk writes in flight, so a shorter outage behind such a write is not seen.
 
 **Tests.** `a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row`, `a_write_that_waits_for_a_blocked_step_restores_no_row`, `only_an_overdue_probe_of_the_forwarding_connection_counts_as_a_delay`.
+
+**A cost that was seen later.** On a saturated link that dropped packets, a tester of the fixes (a model) had 26 of 38 large updates without a `request_id` refused, against 6 of 32 on 472b1dc7. It was not traced to one of the fixes of delayed writes.
