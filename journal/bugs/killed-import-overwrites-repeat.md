@@ -16,7 +16,7 @@ A running import then reads again and sends the two halves, so the last row stil
 | Refuse an import's batches once a later import of the collection has begun | It needs replicated state, and concurrent imports are valid. |
 | Drop a row that has changed since the read | The change may be the killed import's older revision. |
 
-**What remains.** A late batch can [insert rows that have been deleted since](killed-import-restores-deleted-row.md).
+A late batch could still insert rows that had been deleted since, which was [fixed separately](killed-import-restores-deleted-row.md).
 
 **Later.** The developer (a model) who listed the manual's limits noted that a row was sent without its condition after 8 conflicts, so that copy could still overwrite a newer row.
 The condition now always stays. The import tries for 90 s, and then fails and names the row. That happens if another client rewrites the row in every round trip of the import.

@@ -1,6 +1,6 @@
 # Bug: a late batch of a killed import inserts rows that have been deleted since
 
-Status: open
+Status: fixed
 
 Found by the developer (a model) who gave the batches [their conditions](killed-import-overwrites-repeat.md). A proxy delays a batch of new rows, and the import gets SIGKILL.
 The import is repeated, and a row is deleted. When the delay ends within 125 s, the row returns.
@@ -8,18 +8,19 @@ The import is repeated, and a row is deleted. When the delay ends within 125 s, 
 **Cause.** The batch requires its rows to be absent, which they are again. The store keeps nothing of a deleted row, so its state is the same as without the delete.
 Any write with an unknown outcome can commit in this way, and so can the final write of a killed `restore`.
 
-**Why it is open.** These designs were rejected by argument, and not built.
+**Fix.** Each batch carries the watermark of its session. Every replica remembers the ids and filters of recent deletes, and [the leader refuses the batch](../decisions/log/leader-preconditions.md)
+if a later one covers one of its rows. A running import reads again and sends the two halves. A killed one cannot.
 
-| Design | Obstacle |
+| Rejected by argument | Obstacle |
 |---|---|
-| Each batch requires a marker row in a hidden collection | Something must remove the marker before the user's delete. A killed process cannot, and a node behind a proxy does not see its death. |
+| Each batch requires a marker row in a hidden collection | Something must remove the marker before the user's delete. A killed process cannot. |
 | Each batch requires a row that an earlier batch has written | It misses the first batches, and any delete that spares that row. |
 | A shorter life for the `request_id` | It only narrows the window, and fails imports on slow links. |
-| Each batch requires that its collection has had no delete since its read | An import beside steady deletes would never end. |
-| The leader checks its [history of changed rows](../decisions/log/delayed-writes.md) | That history has no ids for staged writes and deletes by filter, so it has the previous obstacle. |
+| Any delete by filter refuses a batch that is late | On a slow link every batch is late, so an import beside steady deletes would never end. |
 
-**A fix can exist.** For 125 s, replicas would have to keep the ids and filters of deletes, even of those that removed nothing, and test each batch against them. That state must be in checkpoints and state transfers, and a purge must erase it.
+**What remains.** A node of an earlier build checks nothing. The final write of a killed `restore` can still commit late, like any write with an unknown outcome.
 
-**Workaround.** After a SIGKILL, wait 125 s before you delete rows of the import.
+**Cost.** An import fails after 90 s if a delete covers one of its rows in every round trip. Up to 8 MiB of memory on each replica.
 
-**Test.** `tests/known_bugs/timing_dependent/killed_import_restores_deleted_row.py`, as an expected failure.
+**Tests.** `tests/known_bugs/fixed/killed_import_restores_deleted_row.py` was an expected failure. `delayed_batch_inserts_a_deleted_row_only_if_its_import_sends_it_again` and
+`a_write_is_refused_only_if_a_delete_after_its_read_covers_one_of_its_rows` failed before the fix.

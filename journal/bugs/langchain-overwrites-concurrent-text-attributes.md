@@ -1,16 +1,16 @@
 # Bug: the LangChain store can undo a concurrent change of `text_attributes`
 
-Status: open
+Status: fixed
 
 Found by the developer (a model) who fixed [the stale reads of that list](langchain-drops-text-attributes.md). A store that adds its `text_key` to an existing
 collection reads the list and then replaces it. A change that commits in between is lost, such as that of a store with another `text_key`. No row is lost.
 
-**Why it is open.** `update_collection` has no condition, and a later read cannot show what was overwritten. The fix is a condition on the previous list,
-or an operation that adds a name. Either changes a logged command.
+**Cause.** `update_collection` had no condition, and a later read cannot show what was overwritten.
 
-**Attempt.** A command `AddTextAttributes` passed the test, and was withdrawn. Earlier builds of cluster version 4 cannot decode it, and report the same release and version as later ones,
-so a rolling upgrade from them would make replicas diverge. It needs cluster version 5. A check on the leader would have to hold back the log until all earlier entries are applied, and an earlier leader would skip it. That was not built.
+**First attempt.** A command `AddTextAttributes` passed the test, and was withdrawn. Earlier builds of cluster version 4 cannot decode it, so a rolling upgrade from them would make replicas diverge.
 
-**Workaround.** Create the collection with all its `text_attributes`. The store then never updates it.
+**Fix.** The update has `expected_text_attributes`, which [the leader checks](../decisions/log/leader-preconditions.md). After a refusal, the store reads the list again.
 
-**Test.** `test_update_between_the_read_and_the_write_is_kept` in `clients/python/tests`, as an expected failure.
+**What remains.** During an upgrade, a node of an earlier build ignores the condition.
+
+**Tests.** `test_update_between_the_read_and_the_write_is_kept` in `clients/python/tests` was an expected failure. `one_of_the_updates_that_expect_the_same_text_attributes_applies` races 12 updates over three nodes.

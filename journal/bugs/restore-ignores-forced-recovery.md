@@ -8,8 +8,9 @@ by the base's 1,000 outdated rows, and exited with 0. An import likewise succeed
 **Fix.** All requests of a command share one session, and get `INVALID_TOKEN` after such a loss. Only keepalives and the deletion of staging collections have no token, so the cleanup still works.
 Python's `bulk_load` already sends its session's token with each batch.
 
-**What remains.** A write that already waits on a node when the recovery happens can apply, and gets `OUTCOME_UNKNOWN`. The command then fails after its 90 s of retries.
-If that write is the commit of a restore, the outdated rows may be live until the command is repeated, as its message demands.
+**Later.** A write that already waited on a node when the recovery happened still applied, so the commit of a restore could make the outdated rows live. The leader now
+[checks the token](../decisions/log/leader-preconditions.md) of that commit, of an import's batches, and of every write that changes collections, aliases or keys.
+`a_waiting_restore_does_not_commit_after_a_forced_recovery_has_lost_its_write` failed before. Any other write of rows can still apply, and [gets `OUTCOME_UNKNOWN`](write-accepts-lost-token.md).
 
 **Cost.** A token in each request.
 

@@ -62,7 +62,6 @@ def test_first_document_keeps_other_text_attributes(
     assert (current_names, update_count) == (expected_names, expected_updates)
 
 
-@pytest.mark.xfail(reason="update_collection has no condition", raises=AssertionError, strict=True)
 def test_update_between_the_read_and_the_write_is_kept(
     session: Session, collection: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

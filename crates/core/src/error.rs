@@ -8,6 +8,7 @@ use crate::Watermark;
 use crate::limits::MAX_RESPONSE_BYTES;
 use crate::validation::quote;
 
+const DELETED_SINCE_READ_MESSAGE: &str = "a delete after read_watermark may cover a row in upserts";
 const OVERTAKEN_WRITE_MESSAGE: &str = "the write has no request_id and was delayed while a later write \
     changed its rows or its collection, so it was not applied; set request_id on writes that may be retried";
 
@@ -176,6 +177,16 @@ impl Error {
     /// Returns whether this is [`Self::overtaken_write`], which a copy with the same arrival gets too.
     pub fn is_overtaken_write(&self) -> bool {
         self.code == ErrorCode::Unavailable && self.message == OVERTAKEN_WRITE_MESSAGE
+    }
+
+    /// Returns the refusal of a write whose `read_watermark` a delete has followed.
+    pub fn deleted_since_read() -> Self {
+        Self::new(ErrorCode::FailedPrecondition, DELETED_SINCE_READ_MESSAGE)
+    }
+
+    /// Returns whether this is [`Self::deleted_since_read`].
+    pub fn is_deleted_since_read(&self) -> bool {
+        self.code == ErrorCode::FailedPrecondition && self.message == DELETED_SINCE_READ_MESSAGE
     }
 
     /// Sets the watermark.

@@ -32,6 +32,7 @@ use crate::intervals::Intervals;
 use crate::markers::Marker;
 use crate::member_history::MemberHistory;
 use crate::pacer::Pacer;
+use crate::preconditions::DeletionHistory;
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{RecordId, get_epoch, get_first_term};
@@ -82,6 +83,7 @@ pub(crate) struct Context {
     pub(crate) local_clock: LocalClock,
     pub(crate) receipt_times: Arc<ReceiptTimes>,
     pub(crate) write_history: Mutex<WriteHistory>,
+    pub(crate) deletion_history: Mutex<DeletionHistory>,
     pub(crate) unapplied_batches: UnappliedBatches,
     /// One permit for each batch that may be in flight.
     pub(crate) batch_permits: Arc<Semaphore>,
@@ -160,6 +162,7 @@ impl Context {
             local_clock: LocalClock::new(config.member.replica),
             receipt_times: Arc::default(),
             write_history: Mutex::default(),
+            deletion_history: Mutex::default(),
             unapplied_batches: UnappliedBatches::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),
             term_start_lock: tokio::sync::Mutex::default(),

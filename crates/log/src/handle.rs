@@ -15,7 +15,7 @@ use tokio::sync::oneshot::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
 use crate::arrival::{Arrival, ArrivalClock};
-use crate::batch::{BatchPart, CommandBatch};
+use crate::batch::{BatchPart, CommandBatch, join_parts};
 use crate::checksums::create_serving_error;
 use crate::config::{LogConfig, Member, ReplicaId};
 use crate::context::Context;
@@ -23,6 +23,7 @@ use crate::faults::LogFaults;
 use crate::history::check_log_not_forked;
 use crate::identity::EpochStart;
 use crate::intervals::LogInterval;
+use crate::preconditions::Preconditions;
 use crate::queue::{MAX_COMMAND_BYTES, Waiter};
 use crate::required_version::RequiredVersion;
 use crate::runtime::LogThread;
@@ -108,16 +109,28 @@ impl ReplicatedLog {
         arrival: Option<Arrival>,
         deadline: Instant,
     ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
+        self.submit_checked_write(command, arrival, None, deadline)
+    }
+
+    /// Like [`Self::submit_write`], and the leader refuses the command unless `preconditions` hold.
+    /// `OVERLOADED` can mean that they depend on a command that it has yet to apply.
+    pub fn submit_checked_write(
+        &self,
+        command: Bytes,
+        arrival: Option<Arrival>,
+        preconditions: Option<&Preconditions>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
         let arrivals = Vec::from_iter(arrival.map(|arrival| (0, arrival)));
         let receiver = self
             .check_commands(command.len(), [&command[..]])
             .and_then(|()| {
-                self.context.queue.push(
-                    BatchPart::Command(command),
-                    arrivals,
-                    deadline,
-                    Waiter::Local,
-                )
+                let mut part = BatchPart::Command(command);
+                if let Some(preconditions) = preconditions {
+                    let trailer = BatchPart::Command(preconditions.encode_trailer().into());
+                    part = BatchPart::Batch(join_parts([part, trailer].iter()));
+                }
+                (self.context.queue).push(part, arrivals, deadline, Waiter::Local)
             });
         async move { receiver?.await.map_err(make_stopped_error)? }
     }

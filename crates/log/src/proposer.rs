@@ -20,6 +20,7 @@ use crate::config::ReplicaId;
 use crate::context::Context;
 use crate::host::read_boot_time;
 use crate::pacer::EXTENDED_INTERVAL;
+use crate::preconditions::{CheckedBatch, is_trailer};
 use crate::queue::{Pending, RETRY_AFTER_MS, Waiter};
 use crate::raft_types::{CommandResults, Proposal, get_term};
 use crate::repeats::{Repeats, confirm_results, remove_repeated_rows};
@@ -336,7 +337,9 @@ fn refuse_unless_drop(item: &mut Pending) -> bool {
     };
     let has_only_drops = match &item.part {
         BatchPart::Command(command) => is_drop(command),
-        BatchPart::Batch(batch) => batch.iter().all(is_drop),
+        BatchPart::Batch(batch) => {
+            (batch.iter()).all(|command| is_drop(command) || is_trailer(command))
+        }
     };
     if !has_only_drops {
         // A final error code would deny that an earlier copy of the write was applied.
@@ -396,9 +399,12 @@ async fn append_batch(
     *repeats = remove_repeated_rows(&context.store, &mut batch);
     // An index node adds a `request_id`. Its repeat must not conflict with its own first copy.
     positions.retain(|(index, _)| !repeats.contains_key(index));
+    let checked = CheckedBatch::check_preconditions(context, &mut batch, &mut positions, repeats);
     let refusals = Refusals::remove_overtaken_commands(context, &mut batch, positions);
     match append_entry(context, batch).await {
-        Outcome::Applied(results) => Outcome::Applied(refusals.merge_results(results)),
+        Outcome::Applied(results) => {
+            Outcome::Applied(checked.merge_results(refusals.merge_results(results)))
+        }
         outcome => outcome,
     }
 }

@@ -24,6 +24,7 @@ use crate::host::read_boot_time;
 use crate::identity::EpochStart;
 use crate::intervals::{IntervalHistory, LogInterval};
 use crate::member_history::MemberHistory;
+use crate::preconditions::EntryDeletions;
 use crate::raft_types::{
     CommandResults, Entry, LogId, Proposal, SnapshotMeta, StoredMembership, Types, get_term,
 };
@@ -196,6 +197,8 @@ impl Applier {
         if context.store.get_applied_timestamp() > Timestamp::ZERO {
             context.write_history.lock().record_unknown_changes(None);
         }
+        (context.deletion_history.lock())
+            .record_unknown_deletions(context.store.get_applied_timestamp());
         let has_load_mismatch =
             saved_checksum.is_some_and(|saved| saved != writer.compute_checksum());
         context
@@ -469,10 +472,14 @@ impl Applier {
                     writer.start_result_recording();
                 }
                 let mut changes = ChangedKeys::with_capacity(commands.len());
+                let mut deletions = EntryDeletions::default();
                 let mut results =
                     writer.apply_commands(timestamp, &commands, |command, collection| {
-                        changes.add_command(command, collection)
+                        changes.add_command(command, collection);
+                        deletions.add_command(command, collection);
                     });
+                (self.context.deletion_history.lock())
+                    .record_entry(deletions, self.context.store.get_applied_timestamp());
                 self.attach_refusal_watermarks(&mut results);
                 self.record_history(&changes, entry.log_id.index, is_own_entry);
                 let finished_at = read_boot_time();
@@ -587,6 +594,7 @@ impl Applier {
             state.publish_history(context);
         }
         (context.write_history.lock()).record_unknown_changes(Some(read_boot_time()));
+        (context.deletion_history.lock()).record_unknown_deletions(timestamp);
         context
             .checksums
             .mark_copied(timestamp, context.required_version.get());

@@ -11,6 +11,7 @@ use tidegate_core::command::restore::{
 use tidegate_core::limits::{MAX_ALIASES, MAX_ATTRIBUTES_DEPTH, MAX_COLLECTIONS};
 use tidegate_core::validation::{validate_collection_name, validate_name, validate_range};
 use tidegate_core::{Command, Result};
+use tidegate_log::Preconditions;
 use tidegate_proto::{CommitRestoreRequest, DeleteCollectionRequest, WriteOptions, WriteRequest};
 use tidegate_store::Snapshot;
 
@@ -112,6 +113,13 @@ impl LogWrite for CommitRestoreRequest {
             operation,
         };
         Ok(command.encode())
+    }
+
+    fn get_preconditions(&self) -> Option<Preconditions> {
+        Some(Preconditions {
+            is_count_limited: is_restore_limited(&self.options),
+            ..Preconditions::default()
+        })
     }
 }
 

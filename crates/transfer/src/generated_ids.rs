@@ -4,13 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use tidegate_client::Session;
+use tidegate_core::VectorType;
 use tidegate_core::validation::quote;
-use tidegate_core::{ErrorCode, VectorType};
-use tidegate_proto::{Condition, ScanRequest, Upsert, WriteRequest};
+use tidegate_proto::{ScanRequest, Upsert};
 
-use crate::cluster::{
-    Cluster, IDS_PER_REQUEST, create_strong_read_options, fetch_rows, write_with_retries,
-};
+use crate::cluster::{Cluster, IDS_PER_REQUEST, create_strong_read_options, fetch_rows};
 
 #[derive(Debug, thiserror::Error)]
 #[error("its ids are row numbers, and collection {} has a different row with the id {}", quote(.collection), quote(.id))]
@@ -75,31 +73,4 @@ pub(crate) async fn find_stored_ids(
         }
     }
     Ok(stored_ids)
-}
-
-/// Writes the upserts of `request` without replacing a row. See [`find_stored_ids`].
-pub(crate) async fn insert_rows(
-    session: Session,
-    vector_type: VectorType,
-    mut request: WriteRequest,
-) -> Result<()> {
-    while !request.upserts.is_empty() {
-        let require_absence = |row: &Upsert| Condition {
-            collection: String::new(),
-            id: row.id.clone(),
-            commit_timestamp: 0,
-        };
-        request.conditions = request.upserts.iter().map(require_absence).collect();
-        let error = match write_with_retries(session.clone(), request.clone()).await {
-            Err(error) if error.code == ErrorCode::FailedPrecondition => error,
-            result => return Ok(result.map(drop)?),
-        };
-        let rows = request.upserts.iter().collect();
-        let stored_ids = find_stored_ids(&session, &request.collection, vector_type, rows).await?;
-        if stored_ids.is_empty() {
-            return Err(error.into());
-        }
-        request.upserts.retain(|row| !stored_ids.contains(&row.id));
-    }
-    Ok(())
 }

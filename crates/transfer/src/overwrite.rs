@@ -1,18 +1,19 @@
-//! Keeps a delayed batch of a killed import from overwriting newer rows.
+//! Keeps a delayed batch of a killed import from overwriting newer rows, or inserting deleted ones.
 //!
-//! Each upsert requires the version that its row had just before it was sent. A running import reads
-//! the versions again after a conflict, and a killed one cannot.
+//! Each upsert requires the version that its row had just before it was sent, and that no later delete
+//! covers it. A running import reads the versions again after a conflict, and a killed one cannot.
 
 use std::collections::HashMap;
 
 use anyhow::{Result, bail};
 use tidegate_client::Session;
-use tidegate_core::ErrorCode;
 use tidegate_core::validation::quote;
+use tidegate_core::{ErrorCode, SessionToken, VectorType};
 use tidegate_proto::{Condition, Upsert, WriteRequest};
 use tokio::time::Instant;
 
 use crate::cluster::{RETRY_TIMEOUT, fetch_rows, write_with_retries};
+use crate::generated_ids::find_stored_ids;
 use crate::pending_writes::is_unknown_outcome;
 
 /// After this many refusals without a visible change of the row, their cause is no conflict.
@@ -40,11 +41,27 @@ async fn fetch_conditions(session: &Session, request: &WriteRequest) -> Result<V
     Ok(request.upserts.iter().map(create_condition).collect())
 }
 
-/// Writes the upserts of `request`, whose ids are distinct, over whatever rows are stored.
-pub(crate) async fn overwrite_rows(session: &Session, mut request: WriteRequest) -> Result<()> {
+fn require_absence(row: &Upsert) -> Condition {
+    Condition {
+        collection: String::new(),
+        id: row.id.clone(),
+        commit_timestamp: 0,
+    }
+}
+
+/// Writes the upserts of `request`, whose ids are distinct, over whatever rows are stored. With
+/// `insert_only_type`, that of the collection, it replaces no row; see [`find_stored_ids`].
+pub(crate) async fn write_rows(
+    session: &Session,
+    mut request: WriteRequest,
+    insert_only_type: Option<VectorType>,
+) -> Result<()> {
     let (deadline, mut unexplained_count) = (Instant::now() + RETRY_TIMEOUT, 0);
-    loop {
-        let conditions = fetch_conditions(session, &request).await?;
+    while !request.upserts.is_empty() {
+        let conditions = match insert_only_type {
+            Some(_) => request.upserts.iter().map(require_absence).collect(),
+            None => fetch_conditions(session, &request).await?,
+        };
         let is_unchanged = conditions == request.conditions;
         unexplained_count = if is_unchanged {
             unexplained_count + 1
@@ -52,10 +69,20 @@ pub(crate) async fn overwrite_rows(session: &Session, mut request: WriteRequest)
             0
         };
         request.conditions = conditions;
+        let token: SessionToken = session.get_token().parse()?;
+        request.read_watermark = Some(token.get_timestamp().0);
         let error = match write_with_retries(session.clone(), request.clone()).await {
             Err(error) if error.code == ErrorCode::FailedPrecondition => error,
             result => return Ok(result.map(drop)?),
         };
+        if let Some(vector_type) = insert_only_type {
+            let rows = request.upserts.iter().collect();
+            let ids = find_stored_ids(session, &request.collection, vector_type, rows).await?;
+            request.upserts.retain(|row| !ids.contains(&row.id));
+            if !ids.is_empty() {
+                continue;
+            }
+        }
         if request.upserts.len() > 1 {
             let second_half = WriteRequest {
                 upserts: request.upserts.split_off(request.upserts.len() / 2),
@@ -63,20 +90,24 @@ pub(crate) async fn overwrite_rows(session: &Session, mut request: WriteRequest)
                 ..WriteRequest::default()
             };
             // Both halves end before an error is returned, so that neither commits afterwards.
-            let writes = [request, second_half].map(|half| overwrite_rows(session, half));
+            let writes =
+                [request, second_half].map(|half| write_rows(session, half, insert_only_type));
             let results = Box::pin(futures::future::join_all(writes)).await;
             let errors = results.into_iter().filter_map(Result::err);
             return errors.max_by_key(is_unknown_outcome).map_or(Ok(()), Err);
         }
-        if unexplained_count == MAX_UNEXPLAINED_REFUSALS {
+        if error.is_deleted_since_read() {
+            unexplained_count = 0;
+        } else if unexplained_count == MAX_UNEXPLAINED_REFUSALS {
             return Err(error.into());
         }
         if Instant::now() > deadline {
             bail!(
-                "another client has changed row {} during every attempt for {RETRY_TIMEOUT:?}; \
+                "another client has changed or deleted row {} during every attempt for {RETRY_TIMEOUT:?}; \
                  pause that client, and repeat the import",
                 quote(&request.upserts[0].id)
             );
         }
     }
+    Ok(())
 }

@@ -12,8 +12,7 @@ use tidegate_proto::{Upsert, WriteRequest};
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, write_with_retries};
-use crate::generated_ids::insert_rows;
-use crate::overwrite::overwrite_rows;
+use crate::overwrite::write_rows;
 use crate::pending_writes::PendingWrites;
 use crate::upload_window::UploadWindow;
 
@@ -143,13 +142,11 @@ impl<'a> Uploader<'a> {
             .pending_writes
             .spawn_write(&self.cluster.runtime, async move {
                 let start = Instant::now();
-                match insert_only_type {
-                    Some(vector_type) => insert_rows(session, vector_type, request).await?,
-                    // Only one process ever writes to a staging collection.
-                    None if is_staging_name(&request.collection) => {
-                        write_with_retries(session, request).await?;
-                    }
-                    None => overwrite_rows(&session, request).await?,
+                // Only one process ever writes to a staging collection.
+                if insert_only_type.is_none() && is_staging_name(&request.collection) {
+                    write_with_retries(session, request).await?;
+                } else {
+                    write_rows(&session, request, insert_only_type).await?;
                 }
                 Ok(start.elapsed())
             });

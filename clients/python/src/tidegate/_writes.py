@@ -90,14 +90,24 @@ def create_collection(
 
 
 def update_collection(
-    collection: str, *, text_attributes: Iterable[str], **options: Unpack[WriteOptions]
+    collection: str,
+    *,
+    text_attributes: Iterable[str],
+    expected_text_attributes: Iterable[str] | None = None,
+    **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
-    """Replace the attributes that the text index covers. An empty list drops the index."""
+    """Replace the attributes that the text index covers. An empty list drops the index.
+
+    With `expected_text_attributes`, it raises `FAILED_PRECONDITION` if the collection has others.
+    """
     frame = messages.RequestFrame()
     request = frame.requests.add().update_collection
     request.collection = collection
     names = encoding.convert_strings("text_attributes", text_attributes)
     request.text_attributes.CopyFrom(messages.TextAttributes(names=names))
+    if expected_text_attributes is not None:
+        names = encoding.convert_strings("expected_text_attributes", expected_text_attributes)
+        request.expected_text_attributes.CopyFrom(messages.TextAttributes(names=names))
     return _create_call(frame, request.options, options)
 
 

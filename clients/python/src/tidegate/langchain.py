@@ -363,9 +363,20 @@ class TidegateVectorStore(VectorStore):
             # Another client may have created it first, with other `text_attributes`.
             create_collection()
             existing = session.get_collection(self.collection, **options)
-        if required_names and self._text_key not in existing.text_attributes:
-            names = [*existing.text_attributes, self._text_key]
-            session.update_collection(self.collection, text_attributes=names)
+        while required_names and self._text_key not in (names := existing.text_attributes):
+            try:
+                session.update_collection(
+                    self.collection,
+                    text_attributes=[*names, self._text_key],
+                    expected_text_attributes=names,
+                )
+                return
+            except TidegateError as error:
+                if error.code != ErrorCode.FAILED_PRECONDITION:
+                    raise
+                existing = session.get_collection(self.collection, **options)
+                if existing.text_attributes == names:
+                    raise
 
     def delete(
         self,

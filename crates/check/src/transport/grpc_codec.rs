@@ -79,6 +79,7 @@ fn encode_mutation(
         &Mutation::SetTextAttributes(is_reversed) => {
             let names = list_text_attributes(is_reversed);
             request::Body::UpdateCollection(proto::UpdateCollectionRequest {
+                expected_text_attributes: None,
                 collection,
                 text_attributes: Some(proto::TextAttributes { names }),
                 options,
@@ -126,6 +127,7 @@ fn encode_mutation(
                         commit_timestamp,
                     });
             request::Body::Write(proto::WriteRequest {
+                read_watermark: None,
                 collection,
                 upserts: upserts.collect(),
                 deletes: format_ids(changes.get_unconditional_deletes()),

@@ -17,6 +17,7 @@ mod index_nodes;
 mod liveness;
 mod monitoring;
 mod nested_paths;
+mod preconditions;
 mod purge;
 mod queued_writes;
 mod repeats;

@@ -16,12 +16,12 @@ use uuid::Uuid;
 
 use crate::fixture::*;
 
-fn connect_to_node(fixture: &Fixture, index: usize) -> Result<Connection> {
+pub fn connect_to_node(fixture: &Fixture, index: usize) -> Result<Connection> {
     let url = &fixture.cluster.nodes[index].description.url;
     Ok(Connection::new(url, &ConnectionOptions::default())?)
 }
 
-fn create_options() -> Option<WriteOptions> {
+pub fn create_options() -> Option<WriteOptions> {
     Some(WriteOptions {
         request_id: Uuid::now_v7().to_string(),
         timeout_ms: Some(1000),
@@ -29,7 +29,7 @@ fn create_options() -> Option<WriteOptions> {
     })
 }
 
-fn build_creation(collection: &str) -> CreateCollectionRequest {
+pub fn build_creation(collection: &str) -> CreateCollectionRequest {
     CreateCollectionRequest {
         vector_type: String::new(),
         text_attributes: Vec::new(),
@@ -47,7 +47,7 @@ fn build_deletion(collection: &str) -> DeleteCollectionRequest {
     }
 }
 
-fn build_restore(staging_name: &str) -> CommitRestoreRequest {
+pub fn build_restore(staging_name: &str) -> CommitRestoreRequest {
     CommitRestoreRequest {
         collections: vec![RestoredCollection {
             aliases: Vec::new(),
@@ -61,7 +61,7 @@ fn build_restore(staging_name: &str) -> CommitRestoreRequest {
 }
 
 /// Repeats `request` while its failure is transient. Returns its commit timestamp or its refusal.
-async fn write_until_final(
+pub async fn write_until_final(
     connection: &Connection,
     request: &(impl tidegate_client::proto::WriteOperation + Clone),
 ) -> Result<tidegate_core::Result<u64>> {

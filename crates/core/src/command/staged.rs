@@ -58,6 +58,15 @@ pub enum StagedAction<'a> {
 }
 
 impl Command<'_> {
+    /// Returns whether the command belongs to a staged write, and is not its commit.
+    pub fn is_staged_step(&self) -> bool {
+        matches!(
+            self.operation,
+            Operation::Staged(staged) | Operation::BoundedStaged { staged, .. }
+                if !matches!(staged.action, StagedAction::Commit { .. })
+        )
+    }
+
     /// Returns whether the command is a [`StagedAction::AddPart`].
     pub fn is_staged_part(&self) -> bool {
         matches!(

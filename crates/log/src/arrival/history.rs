@@ -27,7 +27,7 @@ const ALL_ROWS: u64 = 0;
 const DEFINITION: u64 = 1;
 
 /// Returns whether `operation` changes which collection a name denotes.
-fn is_renaming(operation: &Operation<'_>) -> bool {
+pub(crate) fn is_renaming(operation: &Operation<'_>) -> bool {
     matches!(
         operation,
         Operation::CommitRestore(_)

@@ -25,9 +25,9 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::ClusterVersion;
 
 pub use self::clock::{ArrivalClock, MIN_STALL_DURATION};
-pub(crate) use self::history::{ChangedKeys, WriteHistory};
+pub(crate) use self::history::{ChangedKeys, WriteHistory, is_renaming};
 pub(crate) use self::receipts::ReceiptTimes;
-pub(crate) use self::refusal::Refusals;
+pub(crate) use self::refusal::{Refusals, decode_commands};
 pub(crate) use self::unapplied::UnappliedBatches;
 use crate::config::ReplicaId;
 use crate::consensus::{Consensus, HEARTBEAT_INTERVAL};

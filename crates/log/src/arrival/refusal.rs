@@ -11,10 +11,23 @@ use crate::context::Context;
 use crate::host::read_boot_time;
 use crate::raft_types::CommandResults;
 
-/// The indexes, in ascending order, of the commands that were removed from a batch.
-pub(crate) struct Refusals(Vec<usize>);
+/// The indexes, in ascending order, of the commands that were removed from a batch, with their results.
+#[derive(Default)]
+pub(crate) struct Refusals(Vec<(usize, Error)>);
 
 impl Refusals {
+    pub(crate) fn new(refusals: Vec<(usize, Error)>) -> Self {
+        Self(refusals)
+    }
+
+    /// Converts the `positions` of the original batch to those of its remaining commands.
+    pub(crate) fn adjust_positions(&self, positions: &mut CommandPositions) {
+        positions.retain_mut(|(index, _)| {
+            let search = self.0.binary_search_by_key(index, |refusal| refusal.0);
+            search.map_err(|count| *index -= count).is_err()
+        });
+    }
+
     /// Removes each command of `batch` that a conflicting change has overtaken since its position.
     pub(crate) fn remove_overtaken_commands(
         context: &Context,
@@ -31,7 +44,8 @@ impl Refusals {
             }
             *batch = builder.finish();
         }
-        Self(refused)
+        let add_error = |index| (index, Error::overtaken_write());
+        Self(refused.into_iter().map(add_error).collect())
     }
 
     /// Returns the results of the original batch, given those of its remaining commands.
@@ -39,11 +53,10 @@ impl Refusals {
         if self.0.is_empty() {
             return results;
         }
-        let error = Error::overtaken_write();
         let (mut merged, mut results) = (Vec::new(), results.into_iter());
-        for index in self.0 {
+        for (index, error) in self.0 {
             merged.extend(results.by_ref().take(index - merged.len()));
-            merged.push(Err(error.clone()));
+            merged.push(Err(error));
         }
         merged.extend(results);
         merged
@@ -51,7 +64,7 @@ impl Refusals {
 }
 
 /// Returns the commands of `batch` with their aliases resolved, by index.
-fn decode_commands<'a>(
+pub(crate) fn decode_commands<'a>(
     batch: &'a CommandBatch,
     snapshot: &'a Snapshot,
 ) -> impl Iterator<Item = (usize, Command<'a>)> {

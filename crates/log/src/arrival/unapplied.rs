@@ -33,7 +33,7 @@ impl UnappliedBatches {
     }
 
     /// Returns each batch with the time of its append, on the boot clock.
-    pub(super) fn list_batches(&self) -> Vec<(CommandBatch, i64)> {
+    pub(crate) fn list_batches(&self) -> Vec<(CommandBatch, i64)> {
         self.0.lock().values().cloned().collect()
     }
 }

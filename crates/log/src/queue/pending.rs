@@ -14,7 +14,7 @@ use crate::transport::RequestError;
 
 /// Who waits for a pending part.
 pub(crate) enum Waiter {
-    /// A caller on this node, with one command.
+    /// A caller on this node, with one command and perhaps its preconditions.
     Local(oneshot::Sender<Result<CommandOutcome>>),
     /// A caller on this node, with several commands.
     LocalBatch(oneshot::Sender<Result<CommandResults>>),
@@ -40,7 +40,10 @@ impl Pending {
         let mut own_results = results.take(self.part.get_command_count());
         // A send fails only if the waiter has stopped waiting.
         match self.waiter {
-            Some(Waiter::Local(sender)) => drop(own_results.next().map(|r| sender.send(r))),
+            Some(Waiter::Local(sender)) => {
+                drop(own_results.next().map(|result| sender.send(result)));
+                own_results.for_each(drop);
+            }
             Some(Waiter::LocalBatch(sender)) => drop(sender.send(Ok(own_results.collect()))),
             Some(Waiter::Remote(sender)) => drop(sender.send(Ok(own_results.collect()))),
             None => own_results.for_each(drop),

@@ -16,6 +16,7 @@ mod machine_snapshots;
 mod membership;
 mod membership_guards;
 mod outages;
+mod preconditions;
 mod recovery;
 mod repeats;
 mod replication;

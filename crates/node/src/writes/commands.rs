@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::command::{
     AttributeUpdate, Condition, ConditionalWrite, Operation, RowChanges, Upsert, Write,
 };
@@ -19,6 +20,7 @@ use tidegate_core::{
     ClusterVersion, CollectionSettings, Command, Error, Result, RowKey, Timestamp, VectorType,
 };
 use tidegate_filter::Scope;
+use tidegate_log::Preconditions;
 use tidegate_proto::{
     CreateCollectionRequest, DeleteAliasRequest, DeleteCollectionRequest, RebuildIndexRequest,
     SetAliasRequest, UpdateCollectionRequest, WriteRequest,
@@ -26,6 +28,7 @@ use tidegate_proto::{
 
 use super::LogWrite;
 use crate::filter_memory::{FilterCharge, parse_charged_filter};
+use crate::restore::is_restore_limited;
 
 fn encode<'a>(
     request_id: Option<[u8; 16]>,
@@ -57,6 +60,14 @@ impl LogWrite for CreateCollectionRequest {
         };
         encode(request_id, &self.collection, operation)
     }
+
+    fn get_preconditions(&self) -> Option<Preconditions> {
+        Some(Preconditions {
+            is_count_limited: !is_staging_name(&self.collection)
+                || is_restore_limited(&self.options),
+            ..Preconditions::default()
+        })
+    }
 }
 
 impl LogWrite for UpdateCollectionRequest {
@@ -65,8 +76,19 @@ impl LogWrite for UpdateCollectionRequest {
             return Err(Error::invalid_argument("text_attributes is missing"));
         };
         validate_text_attributes(&text_attributes.names)?;
+        if let Some(expected) = &self.expected_text_attributes {
+            validate_text_attributes(&expected.names)?;
+        }
         let operation = Operation::SetTextAttributes(text_attributes.names.clone());
         encode(request_id, &self.collection, operation)
+    }
+
+    fn get_preconditions(&self) -> Option<Preconditions> {
+        let expected = self.expected_text_attributes.as_ref();
+        Some(Preconditions {
+            text_attributes: expected.map(|expected| expected.names.clone()),
+            ..Preconditions::default()
+        })
     }
 }
 
@@ -194,6 +216,19 @@ impl LogWrite for WriteRequest {
             &self.collection,
             Operation::ChangeRows { changes, cost },
         )
+    }
+
+    fn find_filtered_collection(&self) -> Option<&str> {
+        let has_filter = !self.delete_filter.is_empty() || self.delete_if.is_some();
+        (has_filter && validate_collection_name(&self.collection).is_ok())
+            .then_some(&self.collection)
+    }
+
+    fn get_preconditions(&self) -> Option<Preconditions> {
+        Some(Preconditions {
+            read_watermark: Some(Timestamp(self.read_watermark?)),
+            ..Preconditions::default()
+        })
     }
 
     fn may_be_bulk(&self) -> bool {

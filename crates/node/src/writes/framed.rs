@@ -80,7 +80,7 @@ impl LogNode {
                 .try_for_each(|token| self.replica.check_token(token))?;
             self.check_index_backlog(|| Ok(collection))
         };
-        !write.may_be_bulk && check().is_ok()
+        !write.may_be_bulk && write.preconditions.is_none() && check().is_ok()
     }
 
     fn submit_writes(

@@ -13,14 +13,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tidegate_core::command::CommandOutcome;
+use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
 use tidegate_core::validation::{parse_request_id, parse_timeout};
 use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
 use tidegate_log::host::read_boot_time;
-use tidegate_log::{Arrival, ReplicatedLog, may_grow_data};
+use tidegate_log::{Arrival, Preconditions, ReplicatedLog, may_grow_data};
 use tidegate_proto::{WriteOperation, WriteResponse};
 use tidegate_store::RequestState;
 use tokio::time::sleep;
@@ -59,6 +59,17 @@ pub trait LogWrite: WriteOperation {
         SmallVec::new()
     }
 
+    /// Returns the collection if the write has a filter that an earlier release may accept, although
+    /// [`Self::encode_command`] refuses it.
+    fn find_filtered_collection(&self) -> Option<&str> {
+        None
+    }
+
+    /// Returns what the leader must check besides the token, or `None` if it checks not even that.
+    fn get_preconditions(&self) -> Option<Preconditions> {
+        Some(Preconditions::default())
+    }
+
     /// Returns whether the cost of applying the command has no small bound.
     fn may_be_bulk(&self) -> bool {
         false
@@ -75,10 +86,13 @@ struct PreparedWrite {
     command: Bytes,
     /// Present if `command` has rounded vectors.
     unrounded_command: Option<Bytes>,
+    /// Present if the write is invalid in this release. `command` is then its outcome query.
+    refusal: Option<Box<Error>>,
     request_id: Option<[u8; 16]>,
     /// Absent if the caller has set a `request_id`.
     arrival: Option<Mutex<Arrival>>,
     sent_token: Option<SessionToken>,
+    preconditions: Option<Box<Preconditions>>,
     own_rows: SmallVec<[RowKey; 2]>,
     deadline: Instant,
     may_be_bulk: bool,
@@ -95,10 +109,28 @@ impl PreparedWrite {
             .transpose()?
             .map(|id| id.into_bytes());
         let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
+        let arrival = arrival::find_arrival(log.get_arrival_clock(), options);
+        let mut preconditions = request.get_preconditions().map(Box::new);
+        if let Some((preconditions, token)) = preconditions.as_mut().zip(sent_token.as_ref()) {
+            preconditions.require_token(token)?;
+        }
+        let (command, refusal) = match request.encode_command(request_id) {
+            Ok(command) => (command, None),
+            Err(error) if error.code == ErrorCode::InvalidArgument && request_id.is_some() => {
+                let Some(collection) = request.find_filtered_collection() else {
+                    return Err(error);
+                };
+                let query = Command::create_outcome_query(request_id, collection);
+                (query.encode(), Some(Box::new(error)))
+            }
+            Err(error) => return Err(error),
+        };
         Ok(Self {
-            arrival: arrival::find_arrival(log.get_arrival_clock(), options).map(Mutex::new),
+            arrival: arrival.map(Mutex::new),
+            preconditions: preconditions.filter(|checks| **checks != Preconditions::default()),
             deadline: now + timeout,
-            command: request.encode_command(request_id)?.into(),
+            command: command.into(),
+            refusal,
             unrounded_command: None,
             request_id,
             sent_token,
@@ -145,6 +177,9 @@ impl LogNode {
 
     /// Commits a write. It returns after a quorum has flushed it to disk.
     async fn commit_prepared(&self, mut write: PreparedWrite) -> Result<WriteResponse> {
+        if let Some(refusal) = write.refusal.take() {
+            return Box::pin(self.refuse_unless_repeat(write, *refusal)).await;
+        }
         let outcome = loop {
             let outcome = self.admit_and_propose(&write).await;
             if !write.undo_refused_rounding(&outcome) {
@@ -159,6 +194,32 @@ impl LogNode {
             outcome => outcome,
         };
         self.build_write_response(write, outcome)
+    }
+
+    /// Returns `refusal`, unless a node of an earlier release has accepted a copy of `write`.
+    async fn refuse_unless_repeat(
+        &self,
+        write: PreparedWrite,
+        refusal: Error,
+    ) -> Result<WriteResponse> {
+        let store = &self.replica.store;
+        // Every write through such a node precedes the entry that records the current version.
+        if store.pin_latest().get_cluster_version() == ClusterVersion::CURRENT
+            && (write.request_id)
+                .is_none_or(|id| matches!(store.get_request_state(id), RequestState::New))
+        {
+            return Err(refusal);
+        }
+        let outcome = self.fetch_first_result(&write).await;
+        self.build_write_response(write, outcome)
+            .map_err(|error| match error.code {
+                ErrorCode::FailedPrecondition | ErrorCode::NotFound => Error {
+                    code: refusal.code,
+                    message: refusal.message,
+                    ..error
+                },
+                _ => error,
+            })
     }
 
     async fn admit_and_propose(&self, write: &PreparedWrite) -> Result<CommandOutcome> {
@@ -379,6 +440,31 @@ impl LogNode {
         }
     }
 
+    /// Returns the `preconditions` of `write` for its `command`, unless that is an earlier step.
+    async fn prepare_preconditions(
+        &self,
+        preconditions: &Preconditions,
+        command: &Bytes,
+        write: &PreparedWrite,
+    ) -> Result<Option<Box<Preconditions>>> {
+        let command = Command::decode(command)?;
+        if command.is_staged_step() {
+            return Ok(None);
+        }
+        let mut preconditions = Box::new(preconditions.clone());
+        if let Some(watermark) = preconditions.read_watermark {
+            if matches!(
+                command.operation,
+                Operation::Staged(_) | Operation::BoundedStaged { .. }
+            ) {
+                preconditions.add_staged_upserts(&Command::decode(&write.command)?);
+            }
+            let test = (self.replica.log).advance_read_watermark(write.command.clone(), watermark);
+            preconditions.read_watermark = Some(test.await);
+        }
+        Ok(Some(preconditions))
+    }
+
     /// Submits `command`, which is `write` or one of its steps.
     async fn submit_command(
         &self,
@@ -390,9 +476,18 @@ impl LogNode {
         let is_part =
             arrival.is_some() && write.may_be_bulk && Command::decode(command)?.is_staged_part();
         let renewal = is_part.then(|| log.get_arrival_clock().create_arrival(read_boot_time()));
+        let preconditions = match &write.preconditions {
+            Some(checks) => Box::pin(self.prepare_preconditions(checks, command, write)).await?,
+            None => None,
+        };
         let current = arrival.map(|arrival| *arrival.lock());
         let outcome = log
-            .submit_write(command.clone(), current, write.deadline)
+            .submit_checked_write(
+                command.clone(),
+                current,
+                preconditions.as_deref(),
+                write.deadline,
+            )
             .await?;
         if let Some((arrival, renewal)) = arrival.zip(renewal) {
             *arrival.lock() = renewal;
@@ -418,6 +513,9 @@ impl LogNode {
             let refusal = match token.map_or(Ok(()), |token| self.replica.check_token(token)) {
                 Ok(()) => match propose().await {
                     Err(error) if error.code == ErrorCode::Overloaded => error,
+                    Err(error) if error.code == ErrorCode::InvalidToken => {
+                        return Err(Box::pin(self.convert_token_refusal(write, error)).await);
+                    }
                     result => return result,
                 },
                 Err(error) if error.code == ErrorCode::NotReady => {

@@ -197,6 +197,7 @@ async fn update_collection(PathParameter(collection): PathParameter, call: Call)
         text_attributes: Some(proto::TextAttributes {
             names: body.text_attributes.0,
         }),
+        expected_text_attributes: None,
     };
     call.execute_body::<_, _, WriteResponse>(convert).await
 }

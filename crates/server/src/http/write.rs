@@ -133,6 +133,7 @@ define_write_request! {
     responses((status = OK, description = "The write is committed", body = WriteResponse)))]
 async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
     let convert = |mut body: WriteRequest| proto::WriteRequest {
+        read_watermark: None,
         options: body.take_options(),
         collection,
         upserts: convert_all(RowList::into_elements(body.upserts)),

@@ -373,6 +373,7 @@ fn define_collection(
         Some(previous) if previous.text_attributes != source.text_attributes => {
             let names = source.text_attributes.clone();
             cluster.write(UpdateCollectionRequest {
+                expected_text_attributes: None,
                 collection: staging_name.clone(),
                 text_attributes: Some(TextAttributes { names }),
                 options: None,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use super::proxy::{UploadHook, contains_bytes, start_proxied_server};
+use super::round_trip::post_json;
 use super::*;
 
 /// Runs `action` before the node receives the first request that contains `pattern`.
@@ -260,6 +261,38 @@ fn delayed_batch_overwrites_a_newer_row_only_if_its_import_sends_it_again() {
     let export = outputs.try_iter().nth(1).expect("the delayed copy applied");
     assert!(export.contains(&format_line(5, 8)), "{export}");
     assert_eq!(server.export_lines("notes"), BTreeSet::from_iter(lines));
+}
+
+#[test]
+fn delayed_batch_inserts_a_deleted_row_only_if_its_import_sends_it_again() {
+    // More deletes than the refusals after which an import gives up without a known cause.
+    const DELETE_COUNT: usize = 12;
+    let json_pattern = b"0000000105".to_vec();
+    let npy_pattern = 2_f32.to_le_bytes().repeat(8);
+    for (file_name, pattern) in [("rows.jsonl", json_pattern), ("rows.npy", npy_pattern)] {
+        let directory = tempfile::tempdir().unwrap();
+        let (server, hook) = start_proxied_server(directory.path());
+        fs::write(directory.path().join("rows.jsonl"), format_line(0, 105)).unwrap();
+        write_npy(&directory.path().join("rows.npy"), 1, 2.0);
+        let url = format!("{}/v1/collections/notes/write", server.url);
+        let copy_count = Arc::new(AtomicUsize::new(0));
+        let hook_count = Arc::clone(&copy_count);
+        hook.get_or_init(|| {
+            Box::new(move |bytes| {
+                if contains_bytes(bytes, &pattern)
+                    && hook_count.fetch_add(1, Ordering::SeqCst) < DELETE_COUNT
+                {
+                    let body = r#"{"deletes": ["0"], "timeout_ms": 50000}"#.to_owned();
+                    let runtime = tokio::runtime::Runtime::new().unwrap();
+                    runtime.block_on(post_json(&url, body));
+                }
+            })
+        });
+        server.run(&format!("import {file_name} --collection notes"));
+        let copy_count = copy_count.load(Ordering::SeqCst);
+        assert!(copy_count > DELETE_COUNT, "copy {copy_count} applied");
+        assert_eq!(server.export_lines("notes").len(), 1);
+    }
 }
 
 #[test]

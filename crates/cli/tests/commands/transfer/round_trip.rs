@@ -101,7 +101,7 @@ fn format_objects(rows: &[Upsert], separator: &str) -> String {
     objects.join(separator)
 }
 
-async fn post_json(url: &str, body: String) -> String {
+pub async fn post_json(url: &str, body: String) -> String {
     let builder = ConnectionOptions::default()
         .create_http_builder(url)
         .unwrap();

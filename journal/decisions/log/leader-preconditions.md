@@ -1,0 +1,32 @@
+# Preconditions that the leader checks
+
+## Problem
+
+Four commands depended on something that only the client or the accepting node had checked, before the command waited for the log:
+[a restore's token](../../bugs/restore-ignores-forced-recovery.md), [the deletes since an import's read](../../bugs/killed-import-restores-deleted-row.md),
+[the list of `text_attributes`](../../bugs/langchain-overwrites-concurrent-text-attributes.md) and [the number of collections](../../bugs/concurrent-creations-exceed-collection-limit.md).
+A check at apply would change what a logged command does, and so need cluster version 5.
+
+## Design
+
+1. The accepting node puts the preconditions into a *trailer*, the next command of its batch. Queues and peer messages carry it like any command.
+2. The leader removes it, and checks the applied state and the commands that it has yet to apply. No wait lies between that and the append.
+3. A command that fails is replaced by its outcome query, so the refusal holds for every copy. One whose result depends on an unapplied command gets `OVERLOADED`, and its node sends it again.
+   A refused token is not logged, [as before](../../bugs/refused-token-hides-applied-write.md). A repeat is never checked.
+4. A trailer is a metadata update whose condition cannot hold. A leader of an earlier build logs it without effect.
+5. Each replica keeps the hashed ids and the filters of the deletes of the last 180 s, in at most 8 MiB, by commit timestamp. A staged delete counts at its commit.
+   The accepting node tests a write against those that it has applied, on another thread, and advances the write's watermark. The leader tests the rest, for at most 4 ms.
+
+Where the leader cannot tell, it refuses: for a watermark before its checkpoint or a forgotten delete, after a change of an alias or a restore, and after a filter of over 64 KiB.
+The history needs no place in checkpoints for that reason.
+
+## Options
+
+These were rejected by argument, and not built.
+
+| Option | Flaw |
+|---|---|
+| A new peer message | Earlier builds of cluster version 4 cannot decode it, and cannot be told from later ones. |
+| The [history of delayed writes](delayed-writes.md) | It has no filters, ignores 200 ms, and an import's own upserts would fill it within seconds. |
+| Remember only the rows that a delete removed | A cleanup after a killed import would miss the rows of its late batch. |
+| A token's trailer on every write | It doubles the commands of single-row writes, whose result already says that the outcome is unknown. |
