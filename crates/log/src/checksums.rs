@@ -5,29 +5,36 @@
 //! It asks every voter for its recent checksums once a second. If a majority of all voters share one
 //! that is not its own, the node is *divergent*: it stops serving and hands over leadership, but still
 //! votes, because its log is intact. It asks again, and is rebuilt once a majority without it consists
-//! of admitted voters with equal rows. Without a majority for either side, a difference is a *dispute*.
+//! of admitted voters with equal rows. Without a majority for either side, a difference is a *dispute*,
+//! and neither side serves the collections that differ.
 //!
 //! A replica with a dispute, or with the marker `divergent`, `load-mismatch` or `uncompared`, is not
 //! the source of a state transfer. A membership change needs a remaining voter that reports intact rows.
 
+mod disputes;
 mod markers;
 mod migration;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
-use tidegate_store::{ChecksumHistory, ChecksumSample, Store};
+use tidegate_store::{ChecksumHistory, ChecksumSample, Store, StoreWriter};
 use tokio::sync::Notify;
 
+pub(crate) use self::disputes::CollectionChecksums;
+use self::disputes::DisputeScopes;
+pub use self::disputes::{DisputeScope, DisputedRows};
 use self::markers::{Dispute, Markers};
 pub(crate) use self::migration::mark_uncompared_rows;
 use self::votes::Votes;
@@ -50,7 +57,7 @@ pub enum ChecksumState {
     /// No difference is known.
     #[default]
     Consistent,
-    /// Checksums differ, and nothing proves which is right. The node keeps serving.
+    /// Checksums differ, and nothing proves which is right. The node refuses its [`DisputedRows`].
     Disputed,
     /// The node's rows differ from a majority's or from the saved ones. It does not serve them.
     ChecksumMismatch,
@@ -67,7 +74,7 @@ pub struct ChecksumReport {
 
 #[derive(Default)]
 pub(crate) struct Checksums {
-    pub(crate) history: ChecksumHistory,
+    history: ChecksumHistory,
     /// The own samples that a majority shared in the last comparison that had any.
     verified: Mutex<ChecksumReport>,
     markers: Mutex<Markers>,
@@ -75,6 +82,10 @@ pub(crate) struct Checksums {
     saved_markers: Mutex<Option<Markers>>,
     /// Mirrors `markers`, for the read path.
     is_divergent: AtomicBool,
+    /// Never locked before `markers`.
+    dispute_scopes: Mutex<DisputeScopes>,
+    /// Mirrors `markers` and `dispute_scopes`, for the read path.
+    disputed_rows: ArcSwap<DisputedRows>,
     empty_start_id: AtomicU64,
     /// Whether the last checkpoint to be installed had other rows than it was saved with.
     pub(crate) has_refused_checkpoint: AtomicBool,
@@ -90,6 +101,12 @@ impl Checksums {
 
     pub(crate) fn get_state(&self) -> ChecksumState {
         self.markers.lock().get_state()
+    }
+
+    /// Records the content of `writer`, which must not change again at or before `timestamp`.
+    pub(crate) fn record_sample(&self, timestamp: Timestamp, writer: &StoreWriter) {
+        self.dispute_scopes.lock().record_sample(timestamp, writer);
+        self.history.record_sample(timestamp, writer);
     }
 
     /// Records that this start found neither a checkpoint nor a log entry.
@@ -132,6 +149,7 @@ impl Checksums {
     pub(crate) fn mark_unverified(&self, store: &Store) -> io::Result<()> {
         self.update_markers(|markers| {
             self.history.clear();
+            self.dispute_scopes.lock().clear_history();
             markers.is_unverified = true;
         });
         self.save_markers(store)
@@ -196,6 +214,15 @@ impl Checksums {
         let result = update(&mut markers);
         let is_divergent = markers.get_state() == ChecksumState::ChecksumMismatch;
         self.is_divergent.store(is_divergent, Ordering::Relaxed);
+        let scope = self.dispute_scopes.lock().merge_scopes(&markers);
+        if scope != self.disputed_rows.load().scope {
+            let newest_sample = self.history.list_samples(1).pop();
+            let min_watermark = newest_sample.map_or(Timestamp::ZERO, |sample| sample.timestamp);
+            self.disputed_rows.store(Arc::new(DisputedRows {
+                scope,
+                min_watermark,
+            }));
+        }
         result
     }
 
@@ -252,6 +279,12 @@ impl ReplicatedLog {
         self.context.checksums.get_state()
     }
 
+    /// Returns the reads that this node must refuse because of disputes. Drop it before any wait.
+    #[inline]
+    pub fn get_disputed_rows(&self) -> impl Deref<Target = Arc<DisputedRows>> + use<> {
+        self.context.checksums.disputed_rows.load()
+    }
+
     /// Returns whether a start loaded other rows than its checkpoint was written from, and no
     /// majority has shared them since.
     pub fn has_load_mismatch(&self) -> bool {
@@ -289,6 +322,11 @@ pub(crate) fn report_checksums(context: &Context) -> Result<Response, RequestErr
             is_unverified: markers.is_unverified,
             has_load_mismatch: markers.has_load_mismatch,
             empty_start_id: context.checksums.get_empty_start_id(),
+            collections: context
+                .checksums
+                .dispute_scopes
+                .lock()
+                .find_reported_checksums(),
         })
     }
 }
@@ -400,7 +438,7 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
         checksums.update_markers(|markers| {
             let own = build_report(&context);
             let voter_sets = membership.membership().get_joint_config();
-            let mut votes = collect_votes(voter_sets, responses, own.epoch);
+            let (mut votes, collections) = collect_votes(voter_sets, responses, own.epoch);
             if !is_divergence_final {
                 if is_admitted {
                     let replica = context.get_replica();
@@ -414,6 +452,11 @@ pub(crate) async fn run_comparisons(context: Arc<Context>) {
                 markers.is_uncompared &= voters
                     .difference(&incomparable_voters)
                     .any(|&voter| !votes.is_comparable(voter, &own.samples));
+                for &replica in &voters {
+                    let (mut scopes, reported) =
+                        (checksums.dispute_scopes.lock(), collections.get(&replica));
+                    scopes.update_scope(replica, &own.samples, &votes, reported);
+                }
                 is_divergence_final = record_comparison(checksums, markers, &votes, own);
                 if had_load_mismatch && !markers.has_load_mismatch {
                     // Peers refuse the current checkpoint if it is the one that had the mismatch.
@@ -487,14 +530,15 @@ fn collect_votes(
     voter_sets: &[BTreeSet<ReplicaId>],
     responses: impl Iterator<Item = (ReplicaId, Response)>,
     epoch: u32,
-) -> Votes<'_> {
+) -> (Votes<'_>, BTreeMap<ReplicaId, CollectionChecksums>) {
     let (mut samples, mut unverified) = (BTreeMap::new(), BTreeSet::new());
-    let mut empty_start_ids = BTreeMap::new();
+    let (mut empty_start_ids, mut collection_checksums) = (BTreeMap::new(), BTreeMap::new());
     for (replica, response) in responses {
         let Response::Checksums {
             report,
             is_unverified,
             empty_start_id,
+            collections,
             ..
         } = response
         else {
@@ -504,14 +548,16 @@ fn collect_votes(
         unverified.extend(is_unverified.then_some(replica));
         if report.epoch == epoch {
             samples.insert(replica, report.samples);
+            collection_checksums.extend(collections.map(|checksums| (replica, checksums)));
         }
     }
-    Votes {
+    let votes = Votes {
         voter_sets,
         samples,
         unverified,
         empty_start_ids,
-    }
+    };
+    (votes, collection_checksums)
 }
 
 /// Returns whether `votes` prove that this node is divergent.
@@ -523,6 +569,9 @@ fn record_comparison(
 ) -> bool {
     let was_difference_known = markers.divergent_since.is_some() || !markers.disputes.is_empty();
     let differences = votes.update_markers(&own.samples, markers);
+    if let Some((sample, _)) = differences.from_peer {
+        checksums.dispute_scopes.lock().reported_timestamp = Some(sample.timestamp);
+    }
     if let Some((sample, majority)) = differences.from_majority {
         tracing::error!(timestamp = %sample.timestamp, own = %sample.checksum, %majority, "checksum mismatch with the majority; not serving until the node is rebuilt");
     } else if let Some((sample, other)) = differences.from_peer

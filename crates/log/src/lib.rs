@@ -81,7 +81,7 @@ mod witnesses;
 
 pub use arrival::{Arrival, ArrivalClock, LogTime, MIN_STALL_DURATION};
 pub use batch::{CommandBatch, CommandBatchBuilder};
-pub use checksums::{ChecksumReport, ChecksumState};
+pub use checksums::{ChecksumReport, ChecksumState, DisputeScope, DisputedRows};
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};
 pub use faults::LogFaults;
 pub use freshness::Freshness;

@@ -102,7 +102,7 @@ pub(crate) fn remove_repeated_rows(store: &Store, batch: &mut CommandBatch) -> R
     repeats
 }
 
-fn is_staged_commit(command: &Command<'_>) -> bool {
+pub(crate) fn is_staged_commit(command: &Command<'_>) -> bool {
     matches!(
         command.operation,
         Operation::Staged(staged) | Operation::BoundedStaged { staged, .. }

@@ -459,7 +459,7 @@ impl Applier {
         match entry.payload {
             EntryPayload::Normal(Proposal::Commands { timestamp, batch }) => {
                 if let Some(agreed) = writer.find_checksum_timestamp(timestamp) {
-                    self.context.checksums.history.record_sample(agreed, writer);
+                    self.context.checksums.record_sample(agreed, writer);
                 }
                 let mut commands = Vec::with_capacity(batch.get_command_count());
                 commands.extend(batch.iter());
@@ -480,6 +480,10 @@ impl Applier {
                     });
                 (self.context.deletion_history.lock())
                     .record_entry(deletions, self.context.store.get_applied_timestamp());
+                if is_own_entry {
+                    let (checksums, store) = (&self.context.checksums, &self.context.store);
+                    checksums.hide_disputed_results(store, &commands, &mut results);
+                }
                 self.attach_refusal_watermarks(&mut results);
                 self.record_history(&changes, entry.log_id.index, is_own_entry);
                 let finished_at = read_boot_time();

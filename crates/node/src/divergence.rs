@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use tidegate_core::Timestamp;
 use tidegate_index::IndexEngine;
-use tidegate_log::ChecksumState;
+use tidegate_log::{ChecksumState, DisputeScope};
 use tidegate_proto as proto;
 use tidegate_store::file::sync_directory;
 
@@ -66,6 +66,16 @@ impl Node {
 }
 
 impl LogNode {
+    fn describe_disputed_collections(&self) -> String {
+        let DisputeScope::Collections(ids) = &self.replica.log.get_disputed_rows().scope else {
+            return "all collections".into();
+        };
+        let snapshot = self.replica.store.pin_latest();
+        let tables = ids.iter().filter_map(|&id| snapshot.get_table(id));
+        let names = Vec::from_iter(tables.map(|table| table.get_collection().name.as_str()));
+        format!("the collections {names:?}")
+    }
+
     pub(crate) fn get_checksum_status(&self) -> proto::ChecksumStatus {
         let (log, topology) = (&self.replica.log, &self.sharding.topology);
         let (own_state, shard_state) = (log.get_checksum_state(), topology.get_checksum_state());
@@ -83,10 +93,11 @@ impl LogNode {
                 "the node's rows differ from those of the majority; {}",
                 self.rebuild_policy.describe_next_step()
             )),
-            (ChecksumState::Disputed, _) => {
-                Some("the replicas' rows differ, and no majority agrees; overwrite those rows, or start \
-                 the wrong or lost replica with an empty disk".into())
-            }
+            (ChecksumState::Disputed, _) => Some(format!(
+                "the replicas' rows differ, and no majority agrees, so reads of {} are refused; \
+                     overwrite those rows, or start the wrong or lost replica with an empty disk",
+                self.describe_disputed_collections()
+            )),
             (ChecksumState::Consistent, ChecksumState::Consistent) => None,
             (ChecksumState::Consistent, _) => {
                 Some("the shards' rows differ from those of the log".into())

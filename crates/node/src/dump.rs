@@ -67,6 +67,8 @@ enum Phase {
 pub struct DumpSource {
     log: ReplicatedLog,
     refuses_disputed: bool,
+    /// The watermark and the collections of the dump, unless it allows disputed rows.
+    checked_rows: Option<(Watermark, Arc<[CollectionId]>)>,
 }
 
 impl DumpSource {
@@ -75,10 +77,15 @@ impl DumpSource {
         if self.refuses_disputed && self.log.get_checksum_state() == ChecksumState::Disputed {
             return Err(Error::unavailable(
                 "the node's checksum state is disputed, so its rows may be wrong; end the dispute, or \
-                 use `tidegate export`",
+                 use `tidegate export --allow-disputed`",
             ));
         }
-        Ok(())
+        let Some((watermark, collections)) = &self.checked_rows else {
+            return Ok(());
+        };
+        let disputed_rows = self.log.get_disputed_rows();
+        let is_disputed = |&id: &CollectionId| disputed_rows.scope.contains(Some(id));
+        disputed_rows.check_read(*watermark, || collections.iter().copied().find(is_disputed))
     }
 
     /// Fails if the rows that the dump has yielded may be wrong. The error is final, so that the
@@ -155,9 +162,10 @@ impl LogNode {
             .admit(&requirements, ReadTarget::Catalog, forward)
             .await?;
 
-        let source = DumpSource {
+        let mut source = DumpSource {
             log: self.replica.log.clone(),
             refuses_disputed: request.refuse_disputed,
+            checked_rows: None,
         };
         source.check_serving()?;
 
@@ -171,6 +179,12 @@ impl LogNode {
         let identity = identity
             .filter(|&identity| self.replica.log.get_cluster_identity() == Some(identity))
             .ok_or_else(|| Error::unavailable("the node is changing its cluster or epoch"))?;
+        let watermark = Watermark(snapshot.get_timestamp());
+        let mut check_rows = |collections: &[CollectionId]| {
+            source.checked_rows =
+                (!request.allow_disputed).then(|| (watermark, collections.into()));
+            source.check_serving()
+        };
         let get_id = |table: TableView<'_>| table.get_collection().id;
         let listed_aliases: HashSet<String> = snapshot
             .list_tables()
@@ -189,7 +203,7 @@ impl LogNode {
                 .collect(),
             Some(name) => {
                 let Some(table) = snapshot.find_table(name) else {
-                    let watermark = Watermark(snapshot.get_timestamp());
+                    check_rows(&[])?;
                     let term = self
                         .replica
                         .log
@@ -202,6 +216,7 @@ impl LogNode {
                 vec![get_id(table)]
             }
         };
+        check_rows(&collections)?;
         if name.is_none() && request.max_cluster_version < ClusterVersion::V4.to_number() {
             let mut tables = collections.iter().filter_map(|&id| snapshot.get_table(id));
             tables.try_for_each(|table| check_version_3_definition(table.get_collection()))?;

@@ -3,7 +3,7 @@
 //! Nodes compare these values, so every function here is part of the peer protocol: changing one
 //! needs a new cluster version. See `journal/decisions/rows/checksums.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 
 use parking_lot::Mutex;
@@ -110,6 +110,18 @@ impl StoreWriter {
     pub fn compute_checksum(&self) -> Checksum {
         let snapshot = self.get_store().pin_latest();
         snapshot.0.get_catalog().compute_checksum()
+    }
+
+    /// Returns the row checksum of each collection at the applied timestamp, or `None` if there are
+    /// more than `max_count` collections.
+    pub fn list_collection_checksums(
+        &self,
+        max_count: usize,
+    ) -> Option<BTreeMap<CollectionId, u64>> {
+        let snapshot = self.get_store().pin_latest();
+        let entries = snapshot.0.get_catalog().iter();
+        let sums = entries.map(|entry| (entry.collection.id, entry.table.get_checksum_sum()));
+        (snapshot.count_tables() <= max_count).then(|| sums.collect())
     }
 }
 

@@ -27,6 +27,9 @@ pub struct ExportArgs {
     /// Replace the file if it exists
     #[arg(long)]
     overwrite: bool,
+    /// Export the node's rows even if they differ from another replica's, and so may be wrong
+    #[arg(long)]
+    allow_disputed: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -40,6 +43,7 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
     let reporter = output.create_reporter()?;
     let request = DumpRequest {
         collection: args.collection.clone(),
+        allow_disputed: args.allow_disputed,
         ..DumpRequest::default()
     };
     let mut dump = Dump::open(&cluster, &cluster.urls, &request)?;

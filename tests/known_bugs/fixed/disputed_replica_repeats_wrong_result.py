@@ -71,9 +71,17 @@ def check_bug() -> bool:
             wait_for_checksum_state(damaged, "consistent" if IS_CONTROL else "disputed")
             elect_leader([intact, damaged], intact)
         write = {"delete_filter": {"text": TEXT}, "request_id": create_request_id()}
-        first = intact.write_rows("notes", write)
-        assert first["deleted_count"] == 1, first
-        intact.write_rows("notes", {"deletes": ["note"]})
+        is_disputed = not (IS_REPLAY or IS_CONTROL)
+        if is_disputed:
+            wait_for_checksum_state(intact, "disputed")
+            # A disputed leader applies both writes, but cannot tell their `deleted_count`.
+            for body in [write, {"deletes": ["note"]}]:
+                status, response = intact.call("notes", "write", {"timeout_ms": 50000, **body})
+                assert status == 504 and "disputed" in str(response), (status, response)
+        else:
+            first = intact.write_rows("notes", write)
+            assert first["deleted_count"] == 1, first
+            intact.write_rows("notes", {"deletes": ["note"]})
         if IS_REPLAY:
             time.sleep(3)
             restart_with_damaged_log(damaged)
@@ -82,8 +90,8 @@ def check_bug() -> bool:
             absent.start()
         elect_leader(cluster.nodes, damaged)
         repeat = intact.write_rows("notes", write)
-        print("deleted_count:", first["deleted_count"], "then", repeat["deleted_count"])
-        return bool(first["deleted_count"] != repeat["deleted_count"])
+        print("deleted_count of the repeat:", repeat["deleted_count"])
+        return bool(repeat["deleted_count"] != 1)
 
 
 try:

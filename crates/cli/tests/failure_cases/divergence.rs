@@ -235,7 +235,11 @@ async fn a_dispute_refuses_a_backup_and_a_divergence_ends_a_dump() -> Result<()>
     let channel = connect_channel(&url, &ConnectionOptions::default()).await?;
     let mut stream = wait_until("a dump", async || {
         let mut client = TidegateClient::new(channel.clone());
-        Ok(client.dump(DumpRequest::default()).await?.into_inner())
+        let request = DumpRequest {
+            allow_disputed: true,
+            ..DumpRequest::default()
+        };
+        Ok(client.dump(request).await?.into_inner())
     })
     .await?;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tidegate_core::{BuildVersion, ClusterVersion};
 use tidegate_store::exit_on_uninterpretable_entry;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -24,7 +25,6 @@ use crate::context::Context;
 use crate::faults::LogFaults;
 use crate::host::Socket;
 use crate::queue::MAX_COMMAND_BYTES;
-use crate::rejoin::LogPosition;
 use crate::space::Resource;
 
 /// Limits connecting, and then the TLS handshake and the greetings.
@@ -199,21 +199,26 @@ impl Link {
                     .unwrap_or_default();
                 let version = check_peer_build(&self.context, &self.peer_build)?;
                 let lost_position = body.get_lost_position_mut().and_then(Option::take);
+                let checksums = body.get_collection_checksums_mut().and_then(Option::take);
+                let has_last_field = lost_position.is_some() || checksums.is_some();
                 let branch = body
                     .get_payload_mut()
                     .is_none()
                     .then(|| Branch::get_local(&self.context))
-                    .filter(|branch| branch.term_epoch > 0 || lost_position.is_some());
+                    .filter(|branch| branch.term_epoch > 0 || has_last_field);
                 let envelope = self.wrap(id, body);
                 let alarms =
                     Vec::from_iter(envelope.gossip.iter().map(|item| item.report.space_alarm));
                 let frame = (envelope, version.to_number(), alarms);
-                match (branch, lost_position) {
-                    (Some(branch), Some(position)) => {
+                match (branch, lost_position, checksums) {
+                    (Some(branch), _, Some(checksums)) => {
+                        encode_frame(&mut buffer, &(frame, branch, checksums), 0)?;
+                    }
+                    (Some(branch), Some(position), None) => {
                         encode_frame(&mut buffer, &(frame, branch, position), 0)?;
                     }
-                    (Some(branch), None) => encode_frame(&mut buffer, &(frame, branch), 0)?,
-                    (None, _) => encode_frame(&mut buffer, &frame, payload.len())?,
+                    (Some(branch), None, None) => encode_frame(&mut buffer, &(frame, branch), 0)?,
+                    (None, ..) => encode_frame(&mut buffer, &frame, payload.len())?,
                 }
                 if payload.is_empty() && buffer.len() < WRITE_BUFFER_BYTES / 2 {
                     next = queue.try_recv().ok();
@@ -250,14 +255,18 @@ impl Link {
 
     /// Decodes an envelope and adopts the sender's required version, which follows it with the space
     /// alarm of each gossip item. The payload ends the frame, or else, after epoch 0, the sender's branch.
-    /// A description with a lost position has a branch in any epoch, and ends with that position.
+    /// A description with a lost position has a branch in any epoch, and ends with that position. The
+    /// same holds for a report with the checksums of collections.
     fn decode_envelope<T: Message>(&self, frame: &Bytes) -> io::Result<Envelope<T>> {
         check_peer_build(&self.context, &self.peer_build)?;
         let (mut envelope, rest): (Envelope<T>, _) =
             postcard::take_from_bytes(frame).map_err(io::Error::other)?;
         // A node without a cluster may join the sender's before it uses the description.
         if let Some(position) = envelope.body.get_lost_position_mut() {
-            *position = decode_lost_position(rest);
+            *position = decode_last_field(rest);
+        }
+        if let Some(checksums) = envelope.body.get_collection_checksums_mut() {
+            *checksums = decode_last_field(rest);
         }
         if self.is_from_own_cluster(&envelope) {
             let ((number, alarms), rest): ((_, Vec<_>), _) =
@@ -329,11 +338,11 @@ impl Link {
     }
 }
 
-/// Returns the lost position in `trailer`, the bytes after an envelope, or `None` if they end before it.
-fn decode_lost_position(trailer: &[u8]) -> Option<LogPosition> {
-    let (_version, _alarms, _branch, position): (u32, Vec<Option<Resource>>, Branch, _) =
+/// Returns the field after the branch in `trailer`, the bytes after an envelope, or `None` if they end before it.
+fn decode_last_field<T: DeserializeOwned>(trailer: &[u8]) -> Option<T> {
+    let (_version, _alarms, _branch, field): (u32, Vec<Option<Resource>>, Branch, _) =
         postcard::from_bytes(trailer).ok()?;
-    Some(position)
+    Some(field)
 }
 
 /// Appends a frame, except for the `payload_bytes` that the caller sends after it.
@@ -353,16 +362,17 @@ fn encode_frame(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rejoin::LogPosition;
 
     #[test]
     fn the_trailer_of_an_older_build_has_no_lost_position() {
         let (version, alarms) = (4_u32, vec![None::<Resource>; 3]);
         let mut trailer = postcard::to_stdvec(&(version, alarms)).unwrap();
-        assert_eq!(decode_lost_position(&trailer), None);
+        assert_eq!(decode_last_field::<LogPosition>(&trailer), None);
         trailer.extend(postcard::to_stdvec(&Branch::from_epoch(7)).unwrap());
-        assert_eq!(decode_lost_position(&trailer), None);
+        assert_eq!(decode_last_field::<LogPosition>(&trailer), None);
         let position = LogPosition { term: 2, index: 9 };
         trailer.extend(postcard::to_stdvec(&position).unwrap());
-        assert_eq!(decode_lost_position(&trailer), Some(position));
+        assert_eq!(decode_last_field(&trailer), Some(position));
     }
 }

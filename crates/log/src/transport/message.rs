@@ -17,7 +17,7 @@ use super::PeerError;
 use crate::arrival::{CommandPositions, LogTime};
 use crate::batch::CommandBatch;
 use crate::branch::Branch;
-use crate::checksums::ChecksumReport;
+use crate::checksums::{ChecksumReport, CollectionChecksums};
 use crate::config::{Member, ReplicaId};
 use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
@@ -192,6 +192,11 @@ pub(super) trait Message: Serialize + DeserializeOwned {
         None
     }
 
+    /// Returns the `collections` of a [`Response::Checksums`].
+    fn get_collection_checksums_mut(&mut self) -> Option<&mut Option<CollectionChecksums>> {
+        None
+    }
+
     /// Returns the epoch of the term in the message.
     fn get_term_epoch(&self) -> Option<u32>;
 
@@ -203,6 +208,13 @@ impl Message for Result<Response, RequestError> {
     fn get_lost_position_mut(&mut self) -> Option<&mut Option<LogPosition>> {
         match self {
             Ok(Response::DescriptionWithDetails(node)) => Some(&mut node.1.lost_position),
+            _ => None,
+        }
+    }
+
+    fn get_collection_checksums_mut(&mut self) -> Option<&mut Option<CollectionChecksums>> {
+        match self {
+            Ok(Response::Checksums { collections, .. }) => Some(collections),
             _ => None,
         }
     }
@@ -297,6 +309,9 @@ pub(crate) enum Response {
         has_load_mismatch: bool,
         /// See [`NodeDetails::empty_start_id`].
         empty_start_id: u64,
+        /// Present in a dispute. It ends the frame, where older builds ignore it.
+        #[serde(skip)]
+        collections: Option<CollectionChecksums>,
     },
     DescriptionWithDetails(Box<(NodeDescription, NodeDetails)>),
     /// In bytes, or `None` without a known limit.

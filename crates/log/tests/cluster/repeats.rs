@@ -152,7 +152,13 @@ async fn a_new_leader_that_has_not_applied_the_first_copy_logs_no_rows() {
 /// Commits a delete that removes a row only on `intact`, and so ends its dispute with `damaged`.
 async fn commit_disputed_delete(cluster: &Cluster, intact: &Node, damaged: &Node) -> Bytes {
     let delete = add_request_id(&encode_write(&["other"], &[ROW_ID]), Uuid::now_v7());
-    intact.commit(delete.clone()).await;
+    for node in [intact, damaged] {
+        wait_for_state(node, ChecksumState::Disputed).await;
+    }
+    // Either leader could have the wrong `deleted_count`.
+    let error = submit_command(intact, &delete).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
+    assert!(error.message.contains("disputed"), "{error}");
     for node in [intact, damaged] {
         wait_for_state(node, ChecksumState::Consistent).await;
     }

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::cutoff::{CUTOFF_DELAY, CutoffDetector};
+use super::dispute::LastDispute;
 use super::hosting::Hosting;
 use super::memory::MemoryMonitor;
 use super::{CUTOFF_MESSAGE, heartbeat};
@@ -46,6 +47,7 @@ pub(super) struct Membership {
 pub(super) struct ClusterView {
     pub identity: Identity,
     pub cutoff: Mutex<CutoffDetector>,
+    pub dispute: Arc<LastDispute>,
     pub required_version: RequiredVersion,
     version_timestamp: VersionTimestamp,
     /// Whether the log node that answered last requires [`ClusterVersion::CURRENT`].
@@ -95,6 +97,7 @@ impl ClusterView {
         Self {
             identity: Identity::default(),
             cutoff: Mutex::new(CutoffDetector::new()),
+            dispute: Arc::default(),
             required_version,
             version_timestamp: VersionTimestamp::default(),
             is_log_node_upgraded: AtomicBool::new(false),
@@ -282,6 +285,8 @@ impl ClusterView {
             self.version_timestamp
                 .set(Timestamp(answer.version_timestamp));
         }
+        // Before the confirmation and the map, which let the node serve.
+        self.dispute.record_answer(&answer);
         self.is_log_node_upgraded
             .store(version == ClusterVersion::CURRENT, Ordering::Release);
         self.newest_commit

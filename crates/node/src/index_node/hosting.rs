@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use super::IndexNode;
 use super::cluster::ClusterView;
+use super::dispute::LastDispute;
 use crate::counters::Counter;
 use crate::divergence::DIVERGED_PREFIX;
 use crate::monitor::{MIN_BACKLOG_ROWS, find_lagging_collection};
@@ -39,6 +40,7 @@ pub(super) struct HostedCopy {
     /// consists of many small ones.
     pub lagging_collection: Mutex<Option<String>>,
     links: Arc<LinkSettings>,
+    dispute: Arc<LastDispute>,
 }
 
 impl HostedCopy {
@@ -62,6 +64,16 @@ impl SubquerySource for HostedCopy {
             }),
             false => opened,
         })
+    }
+
+    fn check_undisputed(&self, view: &ReadView) -> Result<()> {
+        let get_verified_timestamp = || self.shard.get_verification().verified_timestamp;
+        let find_collection = || Some(view.get_collection().ok()?.id);
+        self.dispute.check_read(
+            view.get_watermark(),
+            find_collection,
+            get_verified_timestamp,
+        )
     }
 
     fn get_membership_version(&self) -> u64 {
@@ -329,6 +341,7 @@ impl Hosting {
             search_count: Counter::default(),
             lagging_collection: Mutex::default(),
             links: Arc::clone(&self.cluster.links),
+            dispute: Arc::clone(&self.cluster.dispute),
         })
     }
 

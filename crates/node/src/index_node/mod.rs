@@ -5,6 +5,7 @@
 
 mod cluster;
 mod cutoff;
+mod dispute;
 mod heartbeat;
 pub(crate) mod hosting;
 mod load;

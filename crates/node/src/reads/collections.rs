@@ -26,6 +26,8 @@ fn build_collection(info: CollectionInfo<'_>) -> Collection {
 impl LocalRead for GetCollectionRequest {
     type Parsed = ();
 
+    const READS_ROWS: bool = false;
+
     fn parse(&self, _: ClusterVersion) -> Result<()> {
         validate_collection_name(&self.collection)
     }

@@ -39,6 +39,9 @@ pub trait LocalRead: ReadOperation + Message {
     /// The parsed parts of the request, such as its filter.
     type Parsed: Send + Sync + 'static;
 
+    /// Whether the response depends on the rows of the target, and not only on the catalog.
+    const READS_ROWS: bool = true;
+
     /// Checks everything that does not depend on stored state. Filters get the meaning of `version`.
     fn parse(&self, version: ClusterVersion) -> Result<Self::Parsed>;
 
@@ -169,6 +172,9 @@ impl<R: LocalRead> Read for ClientRead<R> {
     }
 
     fn build_response(&mut self, view: &ReadView) -> Result<Option<R::Response>> {
+        let find_collection = || Some(view.get_collection().ok()?.id).filter(|_| R::READS_ROWS);
+        (self.node.replica.log.get_disputed_rows())
+            .check_read(view.get_watermark(), find_collection)?;
         let reparsed = self.parse_during_upgrade(view)?;
         let parsed = reparsed.as_ref().unwrap_or(&self.parsed);
         let result = self.request.execute(parsed, view);

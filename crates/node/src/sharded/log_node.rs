@@ -276,6 +276,13 @@ impl SubquerySource for LogNode {
         (applied.identity == identity && !self.replica.log.is_log_forked()).then_some(applied.term)
     }
 
+    fn check_undisputed(&self, view: &ReadView) -> Result<()> {
+        let disputed_rows = self.replica.log.get_disputed_rows();
+        disputed_rows.check_read(view.get_watermark(), || {
+            Some(view.get_collection().ok()?.id)
+        })
+    }
+
     fn get_membership_version(&self) -> u64 {
         self.replica.log.get_interval().membership_version
     }

@@ -47,6 +47,9 @@ pub(crate) trait SubquerySource: Send + Sync {
     /// Returns the term for the token of a view that is open, unless the rows have left the history `identity`.
     fn find_term(&self, identity: ClusterIdentity) -> Option<u32>;
 
+    /// Returns `NOT_READY` if a checksum dispute concerns the collection of `view`.
+    fn check_undisputed(&self, view: &ReadView) -> Result<()>;
+
     /// Returns the membership version of the log that the rows follow.
     fn get_membership_version(&self) -> u64;
 
@@ -211,6 +214,10 @@ impl Subquery {
                 Watermark::default(),
             ));
         };
+        // A coordinator retries at the watermark of the error.
+        self.source
+            .check_undisputed(view)
+            .map_err(|error| error.with_watermark(self.source.get_watermark()))?;
         match self.search_view(view, size) {
             Ok((hits, result)) => Ok((hits, PartialResult { term, ..result })),
             Err(error) => {

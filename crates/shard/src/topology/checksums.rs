@@ -11,8 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidegate_log::ChecksumState;
-use tidegate_proto::{CopyReport, ExpectedChecksum, IndexNodeReport, ShardChecksum};
+use tidegate_log::{ChecksumState, DisputeScope};
+use tidegate_proto::{
+    ChecksumDispute, CopyReport, ExpectedChecksum, IndexNodeReport, ShardChecksum,
+};
 use tidegate_scheduler::WorkClass;
 use tidegate_store::{ChangeBatch, ChangeListener, ChecksumSample, Snapshot};
 
@@ -82,6 +84,17 @@ impl Topology {
             false => ChecksumState::Consistent,
         }
     }
+}
+
+/// Returns what the answer to a heartbeat says about `scope`.
+pub(super) fn encode_dispute(scope: &DisputeScope) -> Option<ChecksumDispute> {
+    (!scope.is_empty()).then(|| ChecksumDispute {
+        collections: match scope {
+            DisputeScope::Collections(ids) => ids.iter().map(|id| id.0.0).collect(),
+            DisputeScope::AllRows | DisputeScope::Catalog => Vec::new(),
+        },
+        includes_catalog: *scope == DisputeScope::Catalog,
+    })
 }
 
 #[derive(Debug, PartialEq)]

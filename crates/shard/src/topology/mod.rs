@@ -166,7 +166,10 @@ impl Topology {
         let now = tidegate_log::host::read_boot_time();
         let position = log.get_arrival_clock().locate_time(now, now);
         let position = position.is_anchored().then_some(position);
+        let disputed_rows = log.get_disputed_rows();
         Ok(HeartbeatResponse {
+            dispute: checksums::encode_dispute(&disputed_rows.scope),
+            undisputed_watermark: disputed_rows.min_watermark.0,
             position_clock_id: position.map(|position| position.clock_id),
             position_time_ms: position.map_or(0, |position| position.time_ms),
             cluster_id: identity.cluster_id,

@@ -41,6 +41,7 @@ use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::node::{answer_read, dispatch};
 use crate::response_memory::CoordinatorCharge;
+use crate::sharded::SubquerySource;
 use crate::{IndexNode, LogNode, Node, RequestKind, wrap_result};
 
 /// The largest batch of interactive searches that runs on an I/O thread.
@@ -152,6 +153,7 @@ impl<R: SearchOperation> ClientSearch<R> {
         let view = views.get_or_open(origin, target, is_accepted, open).ok()?;
         if view.get_collection().ok()?.id != local.get_collection_id()
             || view.is_bulk(&searches[0].query)
+            || copy.check_undisputed(&view).is_err()
         {
             return None;
         }
@@ -162,6 +164,9 @@ impl<R: SearchOperation> ClientSearch<R> {
 
     /// Returns the term of `view`, and gives the filters their meaning in it.
     fn prepare_round(&mut self, view: &ReadView) -> Result<ClusterTerm> {
+        if let Node::Log(node) = &self.node {
+            node.check_undisputed(view)?;
+        }
         if let Some(admission) = self.admission {
             return Ok(admission.get_term(0));
         }
