@@ -141,3 +141,17 @@ fn varied_queries_do_not_inherit_the_limit_of_a_repeated_one() {
         }
     }
 }
+
+#[test]
+fn queries_outside_all_topics_miss_no_row_outside_them() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let rows = generate_rows(rng, (0..50).cycle().take(8000), 0.7);
+    let mut fixture = Fixture::train(Metric::Cosine, rows);
+    let outlier_topics = 1000..1300;
+    let outliers = generate_rows(rng, outlier_topics.clone(), 0.1);
+    fixture.rows.values.extend(outliers.values);
+    let layout = fixture.prober.get_layout();
+    fixture.row_shards = assign_rows(layout, fixture.collection, &fixture.rows);
+    let queries = generate_rows(rng, outlier_topics.cycle().take(2400), 1.2);
+    assert_eq!(fixture.run_searches(&queries, None).1, 1.0);
+}
