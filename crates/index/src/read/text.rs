@@ -163,7 +163,9 @@ impl ReadView {
                          mut text_hits: Ranking,
                          tied_score: Option<f32>| {
             let scale = ScoreScale::from(table.get_collection().settings.metric);
-            let has_vector_tie = has_tied_end(&vector_hits, scale);
+            // Each round of a grouped ranking can omit rows that are as good as those of a later one.
+            let has_later_rounds = vector_hits.len() > hybrid::count_fused_hits(query.k);
+            let has_vector_tie = has_later_rounds || has_tied_end(&vector_hits, scale);
             // A ranking has only some of the rows that tie with its last one.
             if let Some(tied_score) = tied_score {
                 if has_vector_tie {

@@ -340,6 +340,38 @@ fn a_hybrid_search_finds_the_rows_that_tie_in_both_rankings() {
 }
 
 #[test]
+fn a_grouped_hybrid_search_scores_the_vectors_that_an_earlier_round_omitted() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+    set_text_attributes(&mut fixture, &["body"]);
+    let create_vector = |distance: u64| [vec![distance as f32], vec![0.0; DIMENSION - 1]].concat();
+    // The first 300 rows have the query's vector, and only 3 groups.
+    let rows = Vec::from_iter((0..600).map(|number| {
+        let body = if number == 250 { "refund" } else { "order" };
+        let ticket = if number < 300 { number % 3 } else { number };
+        TestRow {
+            number,
+            vector: create_vector(number.saturating_sub(299)),
+            attributes: format!(r#"{{"body":"{body}","ticket":{ticket}}}"#),
+        }
+    }));
+    fixture.load(&rows);
+    let (view, vector) = (open_text_view(&fixture), create_vector(0));
+    let text = TextQuery::parse("refund", Some(0.4)).unwrap();
+    let query = SearchQuery {
+        text: Some(&text),
+        grouping: Some(Grouping {
+            attribute: &GroupAttribute::parse("ticket").unwrap(),
+            size: 1,
+            is_fused: false,
+        }),
+        is_exact: true,
+        ..build_query(&vector, 10)
+    };
+    let best_hit = view.search(&query).unwrap().next().unwrap();
+    assert_eq!((best_hit.id, best_hit.score), ("250", 1.0));
+}
+
+#[test]
 fn a_hybrid_search_grouped_by_an_array_returns_k_groups() {
     let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
     set_text_attributes(&mut fixture, &["body"]);
