@@ -152,7 +152,8 @@ impl LogNode {
                 response::Body::GetPlacement(topology.get_placement(&request.collection))
             }
             Body::PurgeNode(request) => {
-                wrap_result::<PurgeNodeRequest>(answer_purge(&**self, request).await)
+                let answer = answer_purge(&**self, &self.reader.node_id, request);
+                wrap_result::<PurgeNodeRequest>(answer.await)
             }
             Body::ExchangeReports(request) => {
                 response::Body::ExchangeReports(topology.exchange_reports(request))

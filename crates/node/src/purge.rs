@@ -52,6 +52,7 @@ pub(crate) trait Purge: Send + Sync + 'static {
 
 pub(crate) async fn answer_purge(
     node: &impl Purge,
+    node_id: &str,
     request: PurgeNodeRequest,
 ) -> Result<PurgeNodeResponse> {
     let purged = node.purge_files(Timestamp(request.timestamp), Duration::ZERO, Instant::now());
@@ -59,7 +60,18 @@ pub(crate) async fn answer_purge(
         .await
         .map_err(|error| Error::unavailable(error.to_string()))?;
     tracing::info!(request.timestamp, "purged deleted data on request");
-    Ok(PurgeNodeResponse {})
+    let node_id = node_id.to_owned();
+    Ok(PurgeNodeResponse { node_id })
+}
+
+/// A node that has started at the URL of a stopped one does not have that node's files.
+fn check_responder(response: PurgeNodeResponse, node_id: &str) -> Result<()> {
+    let responder_id = response.node_id;
+    if responder_id.is_empty() || responder_id == node_id {
+        return Ok(());
+    }
+    let message = format!("node {responder_id} answers at the URL of node {node_id}");
+    Err(Error::unavailable(message))
 }
 
 /// Returns the task that purges `node` until that is dropped.
@@ -197,14 +209,15 @@ impl LogNode {
         };
         let purge_node = |(node_id, url): (String, String)| async move {
             let result = if node_id == self.reader.node_id {
-                answer_purge(self, request).await
+                answer_purge(self, &node_id, request).await
             } else {
                 let link = self.reader.links.get_link(&node_id, &url);
                 let answer = timeout(NODE_TIMEOUT, link.send_bulk(request)).await;
                 let message = format!("no answer in {NODE_TIMEOUT:?}");
                 answer.unwrap_or(Err(Error::outcome_unknown(message)))
             };
-            (node_id, result.map(drop))
+            let result = result.and_then(|response| check_responder(response, &node_id));
+            (node_id, result)
         };
         let mut results = Vec::<(String, Result<()>)>::new();
         // This node catches up in its own purge, and can learn of further nodes by that.

@@ -141,6 +141,30 @@ async fn the_command_purges_every_node_and_reports_those_that_it_cannot_reach() 
 }
 
 #[tokio::test]
+async fn a_purge_fails_for_a_stopped_node_whose_url_another_node_has_taken() -> Result<()> {
+    let mut fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
+    let node = &mut fixture.cluster.nodes[1];
+    node.kill().await?;
+    let description = &mut node.description;
+    let data_directory = description.data_dir.with_file_name("i9");
+    description.set_flag("--index-node", "9".to_owned())?;
+    description.set_flag("--data-dir", data_directory.display().to_string())?;
+    node.restart()?;
+    wait_until("a purge that reaches i9 under both names", async || {
+        let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+        assert!(!is_success, "{output}");
+        ensure!(output.contains("i9: purged"), "{output}");
+        ensure!(
+            output.contains("i9 answers at the URL of node i0"),
+            "{output}"
+        );
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
 async fn idle_nodes_purge_deleted_rows_and_collections_by_themselves() -> Result<()> {
     let unsharded = ClusterOptions::new(BINARY, 3);
     for mut options in [unsharded, ClusterOptions::new(BINARY, 1).with_shards(1, 1)] {

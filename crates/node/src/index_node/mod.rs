@@ -143,7 +143,8 @@ impl IndexNode {
             Body::ListKeys(request) => self.proxy_read(request).await,
             Body::FindKey(request) => self.proxy_read(request).await,
             Body::PurgeNode(request) => {
-                wrap_result::<PurgeNodeRequest>(answer_purge(self, request).await)
+                let answer = answer_purge(self, &self.reader.node_id, request);
+                wrap_result::<PurgeNodeRequest>(answer.await)
             }
             Body::PullChanges(request) => {
                 wrap_result::<PullChangesRequest>(self.relay_changes(request).await)
