@@ -223,6 +223,15 @@ async fn plan_recovery(
     let voters = newest.report.voters.clone();
     let answering = nodes.iter().map(|node| node.member.replica).collect();
     let missing = &voters - &answering;
+    let mut learners = (replicas - &voters).into_iter();
+    if let Some(learner) = learners.find_map(|replica| newest.membership.get_node(&replica)) {
+        return Err(make_precondition_error(format!(
+            "{} is a learner in every log that answers; start it, or if it has never been a voter, \
+             remove {} from the seeds of every node",
+            format_node_id(learner.replica),
+            learner.url
+        )));
+    }
     // Two voters have no quorum without one of them, so an emptied voter may be named while it runs.
     let member_logs = (nodes.iter().zip(&details))
         .map(|(node, details)| (node.member.replica, MemberLog::new(node, details)));

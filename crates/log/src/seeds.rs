@@ -103,7 +103,7 @@ pub(crate) async fn check_seeds_for_recovery(
     }
     Err(make_precondition_error(format!(
         "the seeds {} do not answer, and may be members that were added later; start them, or \
-         if they are not members, remove them from the seeds of every node",
+         if they have never been voters or have been removed, remove them from the seeds of every node",
         silent_seeds.join(", ")
     )))
 }

@@ -93,8 +93,8 @@ impl fmt::Display for RecoveryCause {
             ),
             Self::AwaitingSeeds(urls) => write!(
                 formatter,
-                "waiting for an answer from the seeds {}; start them, or if they are not members, \
-                 remove them from the seeds of every node",
+                "waiting for an answer from the seeds {}; start them, or if they have never been \
+                 voters or have been removed, remove them from the seeds of every node",
                 urls.join(", ")
             ),
             Self::BranchConflict(epochs) => write!(

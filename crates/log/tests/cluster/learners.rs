@@ -274,3 +274,34 @@ async fn a_majority_waits_for_lost_entries_that_only_a_learner_has() {
     writer.stop();
     assert_recovery_is_refused(lagging).await;
 }
+
+#[tokio::test]
+async fn rebooted_voters_name_the_remedy_for_a_lost_learner_among_their_seeds() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let voter_urls = cluster.list_urls();
+    cluster.add_node(3).await.start();
+    let [voter, learner] = [0, 3].map(|index| &cluster.nodes[index]);
+    let log = voter.get_log();
+    interrupt_change(voter, learner, || log.replace_member(1, learner.get_url())).await;
+    drop(log);
+    let all_urls = cluster.list_urls();
+    let reboot_voters = |cluster: &mut Cluster, seed_urls: &[String]| {
+        cluster.nodes.iter().for_each(Node::stop);
+        for node in &mut cluster.nodes[..3] {
+            node.erase_flush_record();
+            node.config.seed_urls = seed_urls.to_vec();
+            node.start();
+        }
+    };
+    reboot_voters(&mut cluster, &all_urls);
+    let voter = &cluster.nodes[0];
+    voter.wait_for_cause_text("from the seeds").await;
+    let result = voter.get_log().proceed_without([3].into()).await;
+    let error = result.unwrap_err();
+    assert!(error.message.contains("r3 is a learner"), "{error}");
+    voter.wait_for_cause_text("never been voters").await;
+
+    reboot_voters(&mut cluster, &voter_urls);
+    cluster.nodes[0].upsert("late").await;
+    wait_until("the earlier row", || cluster.nodes[0].has_row("early")).await;
+}
