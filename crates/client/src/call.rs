@@ -81,6 +81,8 @@ pub(crate) struct CallSettings<'a, O> {
     pub timeout_ms: u32,
     /// Stores the remaining time in a copy of the request.
     pub set_timeout_ms: fn(&mut O, u32),
+    /// Called for each copy of the request after the first.
+    pub mark_repeat: fn(&mut O),
     /// Called before a retry if no earlier copy can apply.
     pub renew_request_id: Option<&'a (dyn Fn(&mut O) + Sync)>,
 }
@@ -493,6 +495,7 @@ impl<'a, O: Operation> Call<'a, O> {
             let mut request = self.request.clone();
             let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
             (self.settings.set_timeout_ms)(&mut request, remaining_ms);
+            (self.settings.mark_repeat)(&mut request);
             self.send_to(node, request, now);
         }
         now + check_delay
@@ -625,6 +628,7 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 10_000,
                 set_timeout_ms: |_, _| {},
+                mark_repeat: |_| {},
                 renew_request_id: None,
             };
             let mut call = Call::<WriteRequest>::new(&cluster, request, settings);
@@ -656,6 +660,7 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 10_000,
                 set_timeout_ms: |_, _| {},
+                mark_repeat: |_| {},
                 renew_request_id: None,
             };
             let mut call = Call::new(&cluster, WriteRequest::default(), settings);
@@ -687,6 +692,7 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 600_000,
                 set_timeout_ms: |_, _| {},
+                mark_repeat: |_| {},
                 renew_request_id: Some(&|request| {
                     renew_old_request_id(request, uuid::Uuid::now_v7())
                 }),

@@ -79,7 +79,7 @@ mod view;
 mod wal;
 mod witnesses;
 
-pub use arrival::{Arrival, ArrivalClock, LogTime, MIN_STALL_DURATION};
+pub use arrival::{Arrival, ArrivalClock, LogTime, MIN_STALL_DURATION, TransferTimer};
 pub use batch::{CommandBatch, CommandBatchBuilder};
 pub use checksums::{ChecksumReport, ChecksumState, DisputeScope, DisputedRows};
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};

@@ -36,8 +36,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
 pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A byte of a bulk command may delay the batches behind it for this long, as at 2 Mbit/s.
-const BULK_BYTE_TIME: Duration = Duration::from_micros(4);
 const MAX_STALL_END_POLLS: usize = 20;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -163,11 +161,11 @@ async fn collect_commands(context: &Context, interval: Duration, is_leader: bool
     }
 }
 
-/// Returns how long a request on the forwarding connection may take to reach `leader` without a fault.
+/// Returns how long a request on the forwarding connection may take to reach `leader` on an idle link.
+/// The leader measures the time that the link's rate adds.
 pub(crate) fn estimate_transit_time(context: &Context, leader: ReplicaId) -> Duration {
     let round_trip = context.health.find_min_round_trip(leader);
     round_trip.unwrap_or_default()
-        + BULK_BYTE_TIME * context.queue.get_bulk_in_flight_bytes() as u32
 }
 
 async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pending>) {

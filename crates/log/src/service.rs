@@ -118,10 +118,7 @@ pub(crate) async fn handle_request(
         Request::ForwardWithPositions(batch, positions) => {
             commit_batch(context, batch, positions).await?
         }
-        Request::FetchPosition => {
-            let now = crate::host::read_boot_time();
-            Response::Position(context.local_clock.locate_time(now))
-        }
+        Request::FetchPosition => Response::Position(context.report_position()),
         Request::Confirm { is_urgent } => {
             Response::Confirmed(confirm_commit(context, &consensus, is_urgent).await?)
         }

@@ -71,6 +71,8 @@ pub(crate) struct Payload {
     reservation: Option<OwnedSemaphorePermit>,
     /// When the node began to read it, on the boot clock.
     pub received_at: Option<Duration>,
+    /// See [`tidegate_log::TransferTimer::get_start`]. Only a gRPC message has it.
+    pub transfer_start: Option<Duration>,
 }
 
 impl Payload {

@@ -171,7 +171,9 @@ async fn a_delayed_write_applies_unless_it_conflicts() -> Result<()> {
     fixture.clients[leader].load_rows(1..2).await?;
     fixture.recover().await?;
     assert_eq!(upsert.await??.get_error_code(), None);
-    assert_eq!(delete.await??.get_error_code(), Some("UNAVAILABLE"));
+    let reply = delete.await??;
+    assert_eq!(reply.get_error_code(), Some("UNAVAILABLE"));
+    ensure!(format!("{reply:?}").contains("was delayed"), "{reply:?}");
     assert_eq!(count_rows(&fixture.clients[leader]).await?, 2);
     Ok(())
 }

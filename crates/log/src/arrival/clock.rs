@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{Arrival, LogTime, to_millis};
+use super::{Arrival, LogTime, MAX_DELAY_MS, to_millis};
 
 /// A node has stalled if its sockets were not polled for this long.
 pub const MIN_STALL_DURATION: Duration = Duration::from_millis(200);
@@ -36,7 +36,8 @@ struct ClockState {
     stalls: GapHistory,
     /// Its events are the node's contacts with a leader or, on a leader, with a quorum.
     outages: GapHistory,
-    /// Its events are the start and the end of each probe of the forwarding connection.
+    /// Its events are the start, the progress and the end of each probe of the forwarding connection.
+    /// It also has the outages that a leader has reported.
     forwarding_outages: GapHistory,
 }
 
@@ -53,14 +54,30 @@ impl GapHistory {
     /// Records an event at `time`. The next is overdue after `timeout`.
     fn record_event(&mut self, time: Duration, timeout: Duration) {
         if let Some(start) = self.find_ongoing_start(time) {
-            if self.gaps.len() == MAX_GAP_COUNT {
-                self.gaps.pop_front();
-            }
-            self.gaps.push_back(start..time);
+            self.record_gap(start..time);
         }
         if self.expected.as_ref().is_none_or(|old| old.start <= time) {
             self.expected = Some(time..time + timeout);
         }
+    }
+
+    /// Records `gap`, merged with the latest ones that it overlaps.
+    fn record_gap(&mut self, mut gap: Range<Duration>) {
+        while let Some(last) = self.gaps.pop_back_if(|last| last.end > gap.start) {
+            gap = gap.start.min(last.start)..gap.end.max(last.end);
+        }
+        // A write may still wait since the oldest gap, so the next one takes its start.
+        if self.gaps.len() == MAX_GAP_COUNT {
+            self.gaps[1].start = self.gaps[0].start;
+            self.gaps.pop_front();
+        }
+        self.gaps.push_back(gap);
+    }
+
+    /// Returns the time from the last event until the next is overdue.
+    fn get_timeout(&self) -> Option<Duration> {
+        let expected = self.expected.as_ref()?;
+        Some(expected.end - expected.start)
     }
 
     fn find_ongoing_start(&self, now: Duration) -> Option<Duration> {
@@ -87,11 +104,17 @@ impl ClockState {
         LogTime::new(origin.clock_id, origin.time_ms.saturating_add(elapsed_ms))
     }
 
-    fn find_local_time_ms(&self, position: LogTime) -> Option<i64> {
+    /// Returns the earliest and the latest local time of `position`.
+    fn find_local_times_ms(&self, position: LogTime) -> Option<[i64; 2]> {
         let mut anchors = self.anchors.iter();
         let anchor = anchors.rfind(|anchor| anchor.position.clock_id == position.clock_id)?;
         let elapsed_ms = position.time_ms.saturating_sub(anchor.position.time_ms);
-        Some(elapsed_ms.saturating_add(to_millis(anchor.received_at - anchor.round_trip)))
+        let times = [anchor.received_at - anchor.round_trip, anchor.received_at];
+        Some(times.map(|time| elapsed_ms.saturating_add(to_millis(time))))
+    }
+
+    fn find_local_time_ms(&self, position: LogTime) -> Option<i64> {
+        Some(self.find_local_times_ms(position)?[0])
     }
 }
 
@@ -150,10 +173,32 @@ impl ArrivalClock {
         outages.record_event(time, interval + MIN_STALL_DURATION);
     }
 
+    /// Returns whether a contact with a leader or a quorum is overdue.
+    pub(super) fn is_in_outage(&self, now: Duration) -> bool {
+        self.0.lock().outages.find_ongoing_start(now).is_some()
+    }
+
+    /// Records that the leader was in an outage when it answered a request between `sent_at` and `now`.
+    pub(super) fn record_leader_outage(&self, sent_at: Duration, now: Duration) {
+        let mut state = self.0.lock();
+        // The leader noticed it after the same timeout as this node would, and between two probes.
+        let detection_time = state.outages.get_timeout().unwrap_or_default() + Self::POLL_INTERVAL;
+        let start = sent_at.saturating_sub(detection_time);
+        state.forwarding_outages.record_gap(start..now);
+    }
+
     /// Records that a probe of the forwarding connection starts `now`, and should take `duration`.
     pub(super) fn record_probe_start(&self, now: Duration, duration: Duration) {
         let outages = &mut self.0.lock().forwarding_outages;
         outages.record_event(now, duration + MIN_STALL_DURATION);
+    }
+
+    /// Restarts the timeout of the running probe.
+    pub(super) fn record_probe_progress(&self, now: Duration) {
+        let outages = &mut self.0.lock().forwarding_outages;
+        if let Some(timeout) = outages.get_timeout() {
+            outages.record_event(now, timeout);
+        }
     }
 
     pub(super) fn record_probe_end(&self, now: Duration) {
@@ -188,6 +233,30 @@ impl ArrivalClock {
             .locate_stall(now, now)
             .unwrap_or_else(|| self.locate_time(now, now));
         Arrival::from_position(position, now)
+    }
+
+    /// Returns the position, `now`, of a write that another node has sent at `position`. Its transit is
+    /// no delay if it was sent in or just before the transfer that began at `transfer_start`.
+    pub fn receive_position(
+        &self,
+        mut position: LogTime,
+        transfer_start: Duration,
+        now: Duration,
+    ) -> LogTime {
+        if position.is_fault_start || !position.is_anchored() {
+            return position;
+        }
+        let local_times_ms = self.0.lock().find_local_times_ms(position);
+        let start_ms = to_millis(transfer_start);
+        match local_times_ms {
+            Some([_, sent_at_ms]) if sent_at_ms >= start_ms - MAX_DELAY_MS => {
+                let waiting_since = Duration::from_millis(sent_at_ms.max(start_ms) as u64).min(now);
+                let arrival = Arrival::from_position(position, waiting_since);
+                position = self.compute_position(arrival, now, Duration::ZERO);
+            }
+            _ => position.is_fault_start = true,
+        }
+        position
     }
 
     /// Returns the position from which `arrival` counts as delayed. Unless a fault has delayed it,
@@ -276,6 +345,13 @@ mod tests {
     }
 
     #[test]
+    fn a_delay_outlasts_any_number_of_later_stalls() {
+        let periods_ms = Vec::from_iter((0..100).map(|index| (index * 1_000, index * 1_000 + 500)));
+        let clock = create_clock(&periods_ms);
+        assert_eq!(compute_position_ms(&clock, 100, 99_500), 500);
+    }
+
+    #[test]
     fn a_write_that_is_read_before_the_next_poll_arrived_at_the_start_of_the_stall() {
         let (clock, now) = (create_clock(&[(0, 1_000)]), Duration::from_secs(5));
         let held = clock.create_arrival(now);
@@ -318,6 +394,50 @@ mod tests {
         assert_eq!(compute_position_ms(&clock, 100, 9_000), 3_000);
         assert_eq!(compute_position_ms(&clock, 3_100, 9_000), 3_100);
         assert_eq!(compute_position_ms(&clock, 3_400, 9_000), 9_007);
+    }
+
+    #[test]
+    fn a_probe_is_overdue_only_after_its_last_progress() {
+        let clock = create_clock(&[(0, 9_000)]);
+        clock.record_probe_progress(Duration::ZERO);
+        clock.record_probe_start(Duration::from_secs(1), Duration::ZERO);
+        for time_ms in (1_000..=3_000).step_by(100) {
+            clock.record_probe_progress(Duration::from_millis(time_ms));
+        }
+        clock.record_probe_end(Duration::from_millis(3_200));
+        assert_eq!(compute_position_ms(&clock, 100, 9_000), 3_000);
+    }
+
+    #[test]
+    fn an_outage_of_the_leader_counts_as_a_delay_from_its_last_contact_with_a_quorum() {
+        let clock = create_clock(&[(0, 9_000)]);
+        for time in (0..=9_000).step_by(50).map(Duration::from_millis) {
+            clock.record_contact(time, Duration::from_millis(100));
+            // More reports than `MAX_GAP_COUNT`.
+            if (2_350..7_000).contains(&time.as_millis()) {
+                clock.record_leader_outage(time, time);
+            }
+        }
+        assert_eq!(compute_position_ms(&clock, 100, 9_000), 2_000);
+        assert_eq!(compute_position_ms(&clock, 7_000, 9_000), 9_007);
+    }
+
+    #[test]
+    fn a_transit_is_no_delay_only_within_a_transfer() {
+        let (clock, now) = (create_clock(&[(0, 9_000)]), Duration::from_secs(9));
+        for (clock_id, start_ms, expected) in [
+            (1, 1_000, (9_000, false)),
+            (1, 5_200, (8_800, false)),
+            (1, 5_201, (5_000, true)),
+            (2, 1_000, (5_000, true)),
+        ] {
+            let (sent, start) = (
+                LogTime::new(clock_id, 5_000),
+                Duration::from_millis(start_ms),
+            );
+            let position = clock.receive_position(sent, start, now);
+            assert_eq!((position.time_ms, position.is_fault_start), expected);
+        }
     }
 
     #[test]

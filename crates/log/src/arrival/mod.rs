@@ -3,7 +3,8 @@
 //! Its caller may have retried it on another node, and then deleted its row. Such a write therefore
 //! carries the [`LogTime`] of its arrival, and the leader refuses it if the log changed one of
 //! its rows well after that position. Only faults count as a delay: the start or a stall of a node, an outage in
-//! which it has no contact with a leader or cannot forward to it, and slow transit.
+//! which it has no contact with a leader or cannot forward to it, one in which its leader has no quorum, and
+//! a transit in which no bytes arrive.
 //!
 //! All times are on boot clocks, which cannot jump. Where the leader knows only a bound, it takes the
 //! earliest position of the write and the latest time of the change.
@@ -13,6 +14,7 @@ mod clock;
 mod history;
 mod receipts;
 mod refusal;
+mod transfer;
 mod unapplied;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -28,6 +30,7 @@ pub use self::clock::{ArrivalClock, MIN_STALL_DURATION};
 pub(crate) use self::history::{ChangedKeys, WriteHistory, is_renaming};
 pub(crate) use self::receipts::ReceiptTimes;
 pub(crate) use self::refusal::{Refusals, decode_commands};
+pub use self::transfer::TransferTimer;
 pub(crate) use self::unapplied::UnappliedBatches;
 use crate::config::ReplicaId;
 use crate::consensus::{Consensus, HEARTBEAT_INTERVAL};
@@ -93,7 +96,7 @@ impl LocalClock {
         }
     }
 
-    /// Returns the position of `time`. A leader answers [`Request::FetchPosition`] with that of the present.
+    /// Returns the position of `time`.
     pub(crate) fn locate_time(&self, time: Duration) -> LogTime {
         LogTime::new(self.id, to_millis(time))
     }
@@ -114,6 +117,15 @@ impl LocalClock {
 }
 
 impl Context {
+    /// Answers [`Request::FetchPosition`] with the present. `is_fault_start` says that this node is in an outage.
+    pub(crate) fn report_position(&self) -> LogTime {
+        let now = read_boot_time();
+        LogTime {
+            is_fault_start: self.arrival_clock.is_in_outage(now),
+            ..self.local_clock.locate_time(now)
+        }
+    }
+
     /// Returns whether the log has advanced so far beyond `position` that a write there is delayed.
     pub(crate) fn is_delayed(&self, position: LogTime) -> bool {
         let cutoff_ms = self.compute_cutoff_ms(position);
@@ -173,9 +185,11 @@ async fn fetch_position(
     let response = context.call_leader(lane, Request::FetchPosition, timeout);
     let response = response.await;
     if let Ok(Response::Position(position)) = response {
-        context
-            .arrival_clock
-            .record_position(position, sent_at, read_boot_time());
+        let (clock, now) = (&context.arrival_clock, read_boot_time());
+        clock.record_position(position, sent_at, now);
+        if position.is_fault_start && leader != context.get_replica() {
+            clock.record_leader_outage(sent_at, now);
+        }
     }
     matches!(response, Ok(_) | Err(PeerError::Refused(_)))
 }
@@ -189,7 +203,8 @@ pub(crate) async fn monitor_outages(context: &Arc<Context>, consensus: &Consensu
 }
 
 /// Probes the forwarding connection while writes may wait for it. The leader answers a probe at once,
-/// which tells backpressure from a blocked connection. Its heartbeats arrive on another one.
+/// and reports the progress of the frames ahead of it. That tells backpressure and a slow link from a
+/// blocked connection. Its heartbeats arrive on another one.
 async fn monitor_forwarding(context: &Arc<Context>) {
     /// Also ends a probe that a restart of Raft cancels.
     struct ProbeGuard<'a>(&'a ArrivalClock);
@@ -213,6 +228,13 @@ async fn monitor_forwarding(context: &Arc<Context>) {
                 sleep_until_next_period(ArrivalClock::POLL_INTERVAL).await;
             }
         }
+    }
+}
+
+/// Records that `peer` is receiving a frame on the forwarding connection, so a probe may wait longer.
+pub(crate) fn record_upload_progress(context: &Context, peer: ReplicaId) {
+    if context.view.borrow().leader == Some(peer) {
+        (context.arrival_clock).record_probe_progress(read_boot_time());
     }
 }
 

@@ -131,11 +131,6 @@ impl CommandQueue {
             .retain(|item| item.expire_unsent(now));
     }
 
-    /// Returns about the size of the bulk commands in flight.
-    pub(crate) fn get_bulk_in_flight_bytes(&self) -> usize {
-        self.inner.lock().state.get_bulk_in_flight_cost()
-    }
-
     /// Fails all queued commands with `error`.
     pub(crate) fn fail_all(&self, error: &Error) {
         self.inner.lock().state.retain(|item| {

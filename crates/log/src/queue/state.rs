@@ -150,10 +150,6 @@ impl QueueState {
         }
     }
 
-    pub(super) fn get_bulk_in_flight_cost(&self) -> usize {
-        self.classes[BULK].in_flight_cost
-    }
-
     pub(super) fn count_queued_bytes(&self) -> usize {
         self.classes.iter().map(|class| class.queued_bytes).sum()
     }

@@ -11,6 +11,7 @@ mod no_log;
 mod server;
 mod threads;
 mod tls;
+mod upload;
 
 pub(crate) use client::{CONTROL_TIMEOUT, Connection, Peer, PeerError, PeerPool};
 pub(crate) use message::{

@@ -98,12 +98,13 @@ async fn a_delayed_write_conflicts_with_an_uncommitted_entry() {
 }
 
 /// Relays connections to `address`, and holds their requests while `is_blocked` is true.
-/// With `should_close`, it closes their connections instead.
+/// With `should_close`, it closes their connections instead. Each full chunk of 4 KiB takes `chunk_delay`.
 async fn run_proxy(
     listener: TcpListener,
     address: String,
     is_blocked: watch::Sender<bool>,
     should_close: bool,
+    chunk_delay: Duration,
 ) {
     while let Ok((mut client, _)) = listener.accept().await {
         let mut server = TcpStream::connect(&address).await.unwrap();
@@ -120,6 +121,9 @@ async fn run_proxy(
                         break;
                     }
                     drop(is_blocked.wait_for(|is_blocked| !is_blocked).await);
+                    if length == buffer.len() && !chunk_delay.is_zero() {
+                        tokio::time::sleep(chunk_delay).await;
+                    }
                     server.write_all(&buffer[..length]).await?;
                 }
                 Ok(0)
@@ -132,32 +136,24 @@ async fn run_proxy(
     }
 }
 
-/// How an upsert waits for a blocked forwarding connection.
-#[derive(Clone, Copy, PartialEq)]
-enum WaitKind {
-    Queue,
-    /// For the result of an earlier command, as the commit of a staged write does.
-    Step,
-    /// For the leader's answer to a query.
-    Query,
-    /// For a query whose attempts fail at once.
-    FailingQuery,
-}
-
-async fn assert_row_stays_deleted(kind: WaitKind) {
+/// Starts two nodes, each behind [`run_proxy`].
+async fn start_with_proxies(
+    is_blocked: &[watch::Sender<bool>; 2],
+    should_close: bool,
+    chunk_delay: Duration,
+) -> Cluster {
     // With two voters, no election can replace a leader whose requests are the only ones that arrive.
     let mut cluster = Cluster::create(2, |_| {}).await;
-    let is_blocked: [watch::Sender<bool>; 2] = Default::default();
-    for (node, is_blocked) in cluster.nodes.iter_mut().zip(&is_blocked) {
+    for (node, is_blocked) in cluster.nodes.iter_mut().zip(is_blocked) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = node.get_url().replace("http://", "");
         node.config.member.url = format!("http://{}", listener.local_addr().unwrap());
-        let should_close = kind == WaitKind::FailingQuery;
         tokio::spawn(run_proxy(
             listener,
             address,
             is_blocked.clone(),
             should_close,
+            chunk_delay,
         ));
     }
     let urls = cluster.list_urls();
@@ -169,6 +165,35 @@ async fn assert_row_stays_deleted(kind: WaitKind) {
     founder.get_log().found_cluster(urls).await.unwrap();
     founder.commit(encode_create_collection()).await;
     cluster.wait_until_converged().await;
+    cluster
+}
+
+/// Returns a write of about 500 kB that upserts `id`.
+fn encode_bulk_upsert(id: &str) -> Bytes {
+    let ids = Vec::from_iter((0..2_000).map(|index| format!("{index:0250}")));
+    encode_write(&[id], &Vec::from_iter(ids.iter().map(String::as_str)))
+}
+
+/// How an upsert waits for a blocked forwarding connection.
+#[derive(Clone, Copy, PartialEq)]
+enum WaitKind {
+    Queue,
+    /// In transit, as a bulk write.
+    BulkTransit,
+    /// For the result of an earlier bulk command.
+    BulkStep,
+    /// For the result of an earlier command, as the commit of a staged write does.
+    Step,
+    /// For the leader's answer to a query.
+    Query,
+    /// For a query whose attempts fail at once.
+    FailingQuery,
+}
+
+async fn assert_row_stays_deleted(kind: WaitKind) {
+    let is_blocked: [watch::Sender<bool>; 2] = Default::default();
+    let should_close = kind == WaitKind::FailingQuery;
+    let cluster = start_with_proxies(&is_blocked, should_close, Duration::ZERO).await;
     let order = cluster.order_by_leadership().await;
     let [leader, follower] = [0, 1].map(|index| &cluster.nodes[order[index]]);
     follower.upsert("other").await;
@@ -180,6 +205,11 @@ async fn assert_row_stays_deleted(kind: WaitKind) {
         // 16 of these take all permits for batches in flight.
         WaitKind::Queue => 20,
         WaitKind::Step => 1,
+        WaitKind::BulkTransit => 0,
+        WaitKind::BulkStep => {
+            tokio::spawn(log.submit(encode_bulk_upsert("other"), deadline));
+            0
+        }
         WaitKind::Query | WaitKind::FailingQuery => {
             let log = log.clone();
             tokio::spawn(async move { log.count_collections(deadline).await });
@@ -191,8 +221,12 @@ async fn assert_row_stays_deleted(kind: WaitKind) {
         tokio::time::sleep(Duration::from_millis(12)).await;
     }
     let arrival = log.get_arrival_clock().create_arrival(read_boot_time());
-    let submit_upsert = || log.submit_write(encode_upsert("row"), Some(arrival), deadline);
-    let queued_upsert = (kind == WaitKind::Queue).then(submit_upsert);
+    let upsert = match kind {
+        WaitKind::BulkTransit => encode_bulk_upsert("row"),
+        _ => encode_upsert("row"),
+    };
+    let submit_upsert = || log.submit_write(upsert.clone(), Some(arrival), deadline);
+    let queued_upsert = matches!(kind, WaitKind::Queue | WaitKind::BulkTransit).then(submit_upsert);
     tokio::time::sleep(3 * MIN_STALL_DURATION).await;
     leader.commit(encode_delete("row")).await;
     is_blocked[order[0]].send_replace(false);
@@ -229,4 +263,41 @@ async fn a_write_that_waits_for_a_blocked_query_restores_no_row() {
 #[tokio::test]
 async fn a_write_that_waits_for_a_failing_query_restores_no_row() {
     assert_row_stays_deleted(WaitKind::FailingQuery).await;
+}
+
+#[tokio::test]
+async fn a_bulk_write_on_a_blocked_forwarding_connection_restores_no_row() {
+    assert_row_stays_deleted(WaitKind::BulkTransit).await;
+}
+
+#[tokio::test]
+async fn a_write_that_waits_for_a_blocked_bulk_step_restores_no_row() {
+    assert_row_stays_deleted(WaitKind::BulkStep).await;
+}
+
+/// A stall of a busy machine rightly refuses a write, so one round without a refusal is enough. If
+/// the transfer counted as a delay, every round would have one.
+#[tokio::test]
+async fn a_slow_link_delays_neither_a_bulk_write_nor_the_next_step() {
+    // A bulk write takes over 0.6 s.
+    let cluster = start_with_proxies(&Default::default(), false, Duration::from_millis(5)).await;
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let order = cluster.order_by_leadership().await;
+        let [leader, follower] = [0, 1].map(|index| cluster.nodes[order[index]].get_log());
+        let arrival = follower
+            .get_arrival_clock()
+            .create_arrival(read_boot_time());
+        let submit_write = |command| follower.submit_write(command, Some(arrival), deadline);
+        let change_row = async {
+            tokio::time::sleep(2 * MIN_STALL_DURATION).await;
+            leader.submit(encode_delete("row"), deadline).await
+        };
+        let (result, change) = tokio::join!(submit_write(encode_bulk_upsert("row")), change_row);
+        let results = [change, result, submit_write(encode_upsert("row")).await];
+        if results.iter().all(Result::is_ok) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "{results:?}");
+    }
 }

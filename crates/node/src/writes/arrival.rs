@@ -8,9 +8,6 @@ use tidegate_proto::{self as proto, WriteOptions, request};
 
 use crate::Node;
 
-/// A byte is expected to take this long from an index node to a log node.
-const PROXY_BYTE_TIME: Duration = Duration::from_nanos(250);
-
 fn encode_position(position: LogTime) -> proto::LogTime {
     proto::LogTime {
         clock_id: position.clock_id,
@@ -30,7 +27,11 @@ fn decode_position(position: proto::LogTime) -> LogTime {
 /// Returns `None` if the caller's `request_id` makes late copies harmless.
 pub(super) fn find_arrival(clock: &ArrivalClock, options: &WriteOptions) -> Option<Arrival> {
     match options.arrival.map(decode_position) {
-        Some(position) => Some(Arrival::from_position(position, read_boot_time())),
+        Some(position) => {
+            let now = read_boot_time();
+            let position = clock.receive_position(position, now, now);
+            Some(Arrival::from_position(position, now))
+        }
         None if options.request_id.is_empty() => Some(clock.create_arrival(read_boot_time())),
         None => None,
     }
@@ -62,6 +63,16 @@ impl Node {
         }
     }
 
+    /// Moves the `arrival` of a proxied write in `request` past the transfer that began at `transfer_start`.
+    pub fn receive_write_arrival(&self, request: &mut request::Body, transfer_start: Duration) {
+        let options = request.get_write_options_mut();
+        if let Some(arrival) = options.and_then(|options| options.arrival.as_mut()) {
+            let (clock, sent) = (self.get_arrival_clock(), decode_position(*arrival));
+            *arrival =
+                encode_position(clock.receive_position(sent, transfer_start, read_boot_time()));
+        }
+    }
+
     /// Sets the `arrival` of `request` if it is a write that this node will proxy, or if the node has
     /// stalled since it began to read it, at `received_at` on the boot clock. A long `key_wait`, for
     /// the verification of its key, counts as a stall.
@@ -71,9 +82,6 @@ impl Node {
         received_at: Option<Duration>,
         key_wait: Duration,
     ) {
-        let transit_time = (matches!(self, Self::Index(_))
-            && request.get_write_options_mut().is_some())
-        .then(|| PROXY_BYTE_TIME * request.encoded_len() as u32);
         let options = request.get_write_options_mut();
         let Some(options) = options.filter(|options| options.request_id.is_empty()) else {
             return;
@@ -88,7 +96,7 @@ impl Node {
                 is_fault_start: true,
                 ..clock.locate_time(time, now)
             })
-            .or_else(|| Some(clock.locate_time(now + transit_time?, now)))
+            .or_else(|| matches!(self, Self::Index(_)).then(|| clock.locate_time(now, now)))
             .map(encode_position);
     }
 }

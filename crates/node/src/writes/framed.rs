@@ -94,12 +94,7 @@ impl LogNode {
         let mut batch = CommandBatchBuilder::with_capacity(sizes.sum());
         let mut arrivals = Vec::new();
         for (index, (_, write)) in writes.iter().enumerate() {
-            arrivals.extend(
-                write
-                    .arrival
-                    .as_ref()
-                    .map(|arrival| (index, *arrival.lock())),
-            );
+            arrivals.extend(write.arrival.map(|arrival| (index, arrival)));
             batch.push(|bytes| bytes.extend_from_slice(&write.command));
         }
         let outcomes = self

@@ -11,7 +11,6 @@ mod staging;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidegate_core::command::{CommandOutcome, Operation};
 use tidegate_core::limits::DEFAULT_WRITE_TIMEOUT_MS;
@@ -19,7 +18,6 @@ use tidegate_core::validation::{parse_request_id, parse_timeout};
 use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
-use tidegate_log::host::read_boot_time;
 use tidegate_log::{Arrival, Preconditions, ReplicatedLog, may_grow_data};
 use tidegate_proto::{WriteOperation, WriteResponse};
 use tidegate_store::RequestState;
@@ -90,7 +88,7 @@ struct PreparedWrite {
     refusal: Option<Box<Error>>,
     request_id: Option<[u8; 16]>,
     /// Absent if the caller has set a `request_id`.
-    arrival: Option<Mutex<Arrival>>,
+    arrival: Option<Arrival>,
     sent_token: Option<SessionToken>,
     preconditions: Option<Box<Preconditions>>,
     own_rows: SmallVec<[RowKey; 2]>,
@@ -126,7 +124,7 @@ impl PreparedWrite {
             Err(error) => return Err(error),
         };
         Ok(Self {
-            arrival: arrival.map(Mutex::new),
+            arrival,
             preconditions: preconditions.filter(|checks| **checks != Preconditions::default()),
             deadline: now + timeout,
             command: command.into(),
@@ -471,28 +469,18 @@ impl LogNode {
         command: &Bytes,
         write: &PreparedWrite,
     ) -> Result<CommandOutcome> {
-        let (log, arrival) = (&self.replica.log, write.arrival.as_ref());
-        // An accepted part ends the delays before it, so a long preparation is not part of them.
-        let is_part =
-            arrival.is_some() && write.may_be_bulk && Command::decode(command)?.is_staged_part();
-        let renewal = is_part.then(|| log.get_arrival_clock().create_arrival(read_boot_time()));
         let preconditions = match &write.preconditions {
             Some(checks) => Box::pin(self.prepare_preconditions(checks, command, write)).await?,
             None => None,
         };
-        let current = arrival.map(|arrival| *arrival.lock());
-        let outcome = log
-            .submit_checked_write(
-                command.clone(),
-                current,
-                preconditions.as_deref(),
-                write.deadline,
-            )
-            .await?;
-        if let Some((arrival, renewal)) = arrival.zip(renewal) {
-            *arrival.lock() = renewal;
-        }
-        Ok(outcome)
+        let (log, preconditions) = (&self.replica.log, preconditions.as_deref());
+        log.submit_checked_write(
+            command.clone(),
+            write.arrival,
+            preconditions,
+            write.deadline,
+        )
+        .await
     }
 
     async fn propose_with_backpressure(

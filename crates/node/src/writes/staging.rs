@@ -252,6 +252,7 @@ impl LogNode {
             return self.fetch_first_result(write).await.map(Some);
         }
         let preparation = preparation.map_err(|error| match error.code {
+            _ if error.is_overtaken_write() => error,
             // Only the commit changes rows, and it has not been sent.
             ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(
                 "the write was not applied: its preparation exceeded timeout_ms or lost the leader",

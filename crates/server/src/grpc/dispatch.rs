@@ -34,6 +34,7 @@ pub(super) struct RequestGroup {
     pub requests: Vec<EncodedRequest>,
     pub size_bytes: usize,
     received_at: Option<Duration>,
+    transfer_start: Option<Duration>,
     reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
 
@@ -69,7 +70,7 @@ pub(super) fn split_frame(
     payload: Payload,
     is_undated: bool,
 ) -> Result<Vec<RequestGroup>> {
-    let received_at = payload.received_at;
+    let (received_at, transfer_start) = (payload.received_at, payload.transfer_start);
     let (frame, reservation) = payload.into_parts();
     let reservation = reservation.map(Arc::new);
     let (mut groups, mut request_count) = (Vec::<RequestGroup>::new(), 0);
@@ -106,6 +107,7 @@ pub(super) fn split_frame(
                 requests: Vec::with_capacity(kind.map_or(1, |_| MAX_BATCH_SEARCHES)),
                 size_bytes: 0,
                 received_at,
+                transfer_start,
                 reservation: reservation.clone(),
             });
         }
@@ -134,6 +136,7 @@ pub(super) struct StartedGroup {
     reads: Arc<RunningReads>,
     pub size_bytes: usize,
     received_at: Option<Duration>,
+    transfer_start: Option<Duration>,
     started_at: Instant,
     _reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
@@ -152,6 +155,7 @@ impl RequestGroup {
             reads: Arc::clone(&pending.reads),
             size_bytes: self.size_bytes,
             received_at: self.received_at,
+            transfer_start: self.transfer_start,
             started_at: Instant::now(),
             _reservation: self.reservation,
         });
@@ -230,7 +234,10 @@ impl StartedGroup {
                 body: Some(request::Body::CancelReads(cancellation)),
                 ..
             }) => self.reads.cancel_reads(&cancellation.ids),
-            Ok(Request { id, body }) => {
+            Ok(Request { id, mut body }) => {
+                if let Some((body, start)) = body.as_mut().zip(self.transfer_start) {
+                    self.service.node.receive_write_arrival(body, start);
+                }
                 let is_read = body.as_ref().is_some_and(request::Body::is_read);
                 let response = pin!(self.service.execute(&caller, body, self.received_at));
                 match is_read {
@@ -310,6 +317,7 @@ mod tests {
                 requests: vec![request],
                 size_bytes: 0,
                 received_at: None,
+                transfer_start: None,
                 reservation: None,
             });
         };
