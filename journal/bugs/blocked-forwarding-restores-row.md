@@ -10,7 +10,7 @@ A request that takes 200 ms more than twice the expected transit time counts as 
 
 **Cost.** Up to 20 small requests a second from a busy follower.
 
-**Limit.** The expected transit time includes 4 µs for each byte of the bulk writes in flight, so a shorter outage behind such a write is not seen.
+**Limit.** The expected transit time included 4 µs for each byte of the bulk writes in flight, so a shorter outage behind such a write was not seen. [That is fixed](bulk-write-passes-short-partition.md).
 
 **Tests.** `a_write_that_waits_for_a_blocked_forwarding_connection_restores_no_row`, `a_write_that_waits_for_a_blocked_step_restores_no_row`, `only_an_overdue_probe_of_the_forwarding_connection_counts_as_a_delay`.
 

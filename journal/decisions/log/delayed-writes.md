@@ -11,8 +11,9 @@ Plain HTTP callers set no `request_id`, and retry on another node after a timeou
    that twice a second, and adds the time on its own. It keeps one such *anchor* for each of the last 16 leaders, so it can convert between their clocks.
 2. A task notes every 50 ms that the node runs. After a gap of 200 ms it first drains the accept queue and each I/O thread.
    A request that is read until then gets the position of the gap's start. The loading of the rows is such a gap too.
-3. Each node moves the position forward by the write's ordinary waits, and by the expected transit time. It stops at
-   a stall, or at an outage: 300 ms without contact with a leader or, on a leader, with a quorum, or [an unanswered probe](../../bugs/blocked-forwarding-restores-row.md) of the forwarding connection. So backpressure, a slow disk and a long preparation are no delay.
+3. Each node moves the position forward by the write's ordinary waits, and by a round trip to the leader. It stops at
+   a stall, or at an outage: 300 ms without contact with a leader or, on a leader, with a quorum, or [an unanswered probe](../../bugs/blocked-forwarding-restores-row.md) of the forwarding connection.
+   A follower also counts [the outages of its leader](../../bugs/minority-leader-hides-query-delay.md). The receiver of a write adds [the time in which bytes kept arriving](../../bugs/bulk-write-passes-short-partition.md). So a slow link, backpressure, a slow disk and a long preparation are no delay.
 4. Each replica keeps the times of its last 32,768 entries, and hashes of their last 524,288 rows. An entry of another leader has the time of its receipt.
    The leader refuses the write if one of its rows changed over 200 ms after the position, or if it cannot tell.
    [Commands that it has yet to apply](../../bugs/delayed-write-passes-unapplied-delete.md) count too.
@@ -51,6 +52,7 @@ These were rejected by argument, and not built.
 
 - A delay before the node's machine is invisible: a proxy, [the sender's own queue](../../bugs/sender-queue-restores-row.md), or retransmissions to a frozen virtual machine. So is a delay under about 200 ms.
 - A staged write and a delete by filter conflict with every row of their collection.
+- A link on which no byte arrives for 200 ms, as after repeated packet loss, counts as a partition.
 - An age shows no delay in transit, and a leader of 0.3.0 checks no position.
 - A leader refuses every write that arrived before its process started, or whose position is on a clock that it has never read.
 - A node that has stalled cannot tell when in the stall a write arrived. It may refuse one that followed the conflicting write.
