@@ -46,6 +46,8 @@ pub(super) struct Codel {
     is_sustained: bool,
     /// Start of the current run of jobs that exceeded the target.
     delayed_since: Option<Instant>,
+    /// When the last job left the queue.
+    dequeued_at: Option<Instant>,
     /// Shedding continues until this time, which a shed job and frequent refusals extend.
     shedding_until: Option<Instant>,
     /// The jobs that left the queue and the refused arrivals, since the last extension.
@@ -66,6 +68,7 @@ impl Codel {
             is_saturated,
             is_sustained: false,
             delayed_since: None,
+            dequeued_at: None,
             shedding_until: None,
             job_count: 0,
             refusal_count: 0,
@@ -75,6 +78,11 @@ impl Codel {
     /// Returns whether to shed a job that leaves the queue at `now` after `delay`.
     pub(super) fn should_shed(&mut self, now: Instant, delay: Duration) -> bool {
         self.job_count = self.job_count.saturating_add(1);
+        // Two delays with an empty queue between them are separate bursts.
+        let previous_dequeued_at = self.dequeued_at.replace(now);
+        if previous_dequeued_at.is_some_and(|time| now - time > delay + DETECTION_INTERVAL) {
+            self.delayed_since = None;
+        }
         if delay <= TARGET_DELAY {
             self.delayed_since = None;
             return false;
@@ -142,6 +150,15 @@ mod tests {
                 LONG_DELAY
             };
             assert!(!codel.should_shed(start + Duration::from_millis(millis), delay));
+        }
+    }
+
+    #[test]
+    fn bursts_with_an_empty_queue_between_them_are_not_shed() {
+        let (mut codel, start) = (Codel::default(), Instant::now());
+        for millis in [0, 1, 200, 201, 60_000, 60_001] {
+            let now = start + Duration::from_millis(millis);
+            assert!(!codel.should_shed(now, LONG_DELAY), "{millis}");
         }
     }
 

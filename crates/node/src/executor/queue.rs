@@ -30,6 +30,8 @@ struct State {
     /// In arrival order, each with its time of arrival.
     jobs: VecDeque<(Instant, Box<dyn Job>)>,
     read_count: usize,
+    /// Whether `read_count` has exceeded 1 since the queue was last empty.
+    has_backlog: bool,
     codel: Codel,
     has_task: bool,
     /// The workers that are running jobs.
@@ -41,6 +43,7 @@ struct State {
 impl State {
     fn push_job(&mut self, job: Box<dyn Job>, now: Instant) {
         self.read_count += job.get_remaining_count();
+        self.has_backlog = self.read_count > 1;
         self.jobs.push_back((now, job));
     }
 
@@ -84,6 +87,7 @@ impl JobQueue {
             state: Mutex::new(State {
                 jobs: VecDeque::new(),
                 read_count: 0,
+                has_backlog: false,
                 codel: Codel::new(is_saturated),
                 has_task: false,
                 worker_count: 0,
@@ -154,6 +158,7 @@ impl JobQueue {
             if job.get_remaining_count() > 0 {
                 let mut state = self.state.lock();
                 state.read_count += job.get_remaining_count();
+                state.has_backlog = true;
                 state.jobs.push_front((arrived_at, job));
             } else {
                 finished_jobs.push(job);
@@ -168,9 +173,9 @@ impl JobQueue {
         let mut state = self.state.lock();
         let (arrived_at, job) = state.jobs.pop_front()?;
         state.read_count -= job.get_remaining_count();
-        context.should_shed = state
-            .codel
-            .should_shed(context.now, context.now - arrived_at);
+        let delay = context.now - arrived_at;
+        // Shedding a read that was alone in the queue would speed up no other.
+        context.should_shed = state.codel.should_shed(context.now, delay) && state.has_backlog;
         Some((arrived_at, job))
     }
 
@@ -285,6 +290,18 @@ mod tests {
         };
         assert!(!needs_worker(6, 100, 0) && needs_worker(8, 100, 0));
         assert!(needs_worker(6, 200, 0) && !needs_worker(6, 200, 1));
+    }
+
+    #[test]
+    fn a_read_that_is_alone_in_the_queue_is_not_shed() {
+        let (queue, mut now) = (create_queue(), Instant::now());
+        for read_index in 0..100 {
+            let _receiver = push_read(&queue, now, || ());
+            now += Duration::from_millis(30);
+            let mut context = BatchContext::new(now);
+            queue.pop_job(&mut context).unwrap();
+            assert!(!context.should_shed, "{read_index}");
+        }
     }
 
     #[test]
