@@ -15,6 +15,7 @@ delayed random threads at their system calls, by up to 900 ms. [Earlier failures
 | `sharded_cluster_keeps_promises_through_heavy_reads_and_space_limits`, on less than one core | [The indexer and the I/O threads waited for starved threads](../../bugs/starved-threads-block-indexer-and-sockets.md) |
 | `keeps_promises_at_768_dimensions_through_the_second_third_of_the_faults` and `keeps_promises_through_interrupted_transfers`, on a saturated disk | [A purge ran all its steps in sequence](../../bugs/purge-steps-run-in-sequence.md) |
 | Sharded runs of `faults_quick` whose shard map did not settle | [An obsolete training delayed the requested one](../../bugs/obsolete-training-delays-resharding.md) |
+| `searches_are_snapshots_while_rows_and_the_layout_change`, with `OVERLOADED` | [A node shed a read although it had no other](../../bugs/idle-queue-sheds-reads.md) |
 | `a_returning_follower_pulls_from_its_zone`, for some seeds | [The leader repeats a large append](../../bugs/leader-repeats-large-append.md), which is still open |
 
 A failed fault run now keeps its nodes' logs and its history, and a missed row is reported with its search and hits.
@@ -40,6 +41,7 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `stream_answers_each_request_once_and_then_ends` | Its three frames wrote the same rows without a `request_id`, so a stall refused some or ended the stream. With 24 runs on one core, 10 failed. | Each write has a `request_id`. In `waiting_read_does_not_block_its_stream` and `each_write_of_a_frame_has_its_own_result`, which had not failed, each has its own row. |
 | `searches_are_snapshots_while_rows_and_the_layout_change` | It rewrites its rows in a loop, and a write without a `request_id` was refused as delayed. A stalled node cannot tell that it followed the previous one. | The writes have a `request_id`. |
 | The tests of a write that waits for a blocked forwarding connection | If load replaced the leader during the block, the former leader could not commit the delete. | The cluster has two voters, so the blocked follower cannot be elected. |
+| `incomplete_rows_keep_their_download_and_are_completed_without_a_peer` | In 2 of 140 runs the killed receiver had not saved its commit position, and started at timestamp 0. The transfer then rightly reset its store, which ended the subscription that injects the fault. | Each node writes a checkpoint first. It passed 200 of 200 runs. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere

@@ -230,6 +230,11 @@ impl ChangeListener for DiskFiller {
 #[tokio::test]
 async fn incomplete_rows_keep_their_download_and_are_completed_without_a_peer() {
     let cluster = Cluster::start(3, |_| {}).await;
+    // Without a checkpoint the receiver can start at timestamp 0. The transfer then resets its
+    // store, which ends the subscription of `DiskFiller`.
+    for node in &cluster.nodes {
+        node.get_log().purge_files(Duration::ZERO).await.unwrap();
+    }
     let order = prepare_transfer(&cluster).await;
     let [leader, follower, receiver] = order.map(|index| &cluster.nodes[index]);
     let expected = follower
@@ -243,6 +248,7 @@ async fn incomplete_rows_keep_their_download_and_are_completed_without_a_peer() 
         .for_each(|peer| block_link(peer, receiver));
     receiver.start();
     let Running { log, store } = receiver.get_running().unwrap();
+    assert!(store.get_checkpoint().is_some());
     let (subscription, _) = store.subscribe(Arc::new(DiskFiller(store.clone())));
     [leader, follower]
         .iter()
