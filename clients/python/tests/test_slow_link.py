@@ -10,10 +10,10 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 from conftest import RunningCluster
-from mock_nodes import URLS, Network, start_nodes
+from mock_nodes import URLS, Network, Node, start_nodes
 from test_recovery import connect_client
 
-from tidegate import Client, Session
+from tidegate import Client, Session, TidegateError
 from tidegate import _messages_pb2 as messages
 from tidegate._call import Call
 from tidegate._cluster import Cluster
@@ -158,13 +158,60 @@ def test_write_is_copied_only_if_its_upload_is_late_and_another_link_is_free(
     call = Call(frame, write.options, None, lambda _: (None, ""))
 
     def list_targets() -> list[Connection]:
-        connections = [member.connection for member in cluster.members]
-        return [target for target in connections if target._write_ids]
+        return [target for target in cluster._connections if target._write_ids]
 
     start = time.monotonic()
     call.advance(context, start)
-    for connection in [m.connection for m in cluster.members] if is_shared else list_targets():
+    for connection in list(cluster._connections) if is_shared else list_targets():
         connection.upload.record_report(0, start)
         connection.upload.record_report(bytes_per_second, start + 1)
     call.advance(context, start + 1 + report_age_seconds)
     assert len(list_targets()) == expected_count
+
+
+def block_large_write(node: Node) -> tuple[threading.Event, threading.Event]:
+    """Return the events that an upsert has started to block its stream, and that it may end."""
+    is_started, is_released = threading.Event(), threading.Event()
+
+    def wait_for_release(request: messages.Request, _: messages.Response) -> None:
+        if request.write.upserts:
+            is_started.set()
+            assert is_released.wait(60)
+
+    node.on_request = wait_for_release
+    return is_started, is_released
+
+
+def upsert_large_rows(session: Session, timeout_ms: int) -> None:
+    ids, vectors = [str(index) for index in range(1000)], np.ones((1000, 768), np.float32)
+    session.upsert("notes", ids, vectors, timeout_ms=timeout_ms)
+
+
+def test_large_write_blocks_no_other_request(network: Network) -> None:
+    is_started, is_released = block_large_write(*start_nodes(network, 7, URLS[:1]))
+    with connect_client(1) as client, ThreadPoolExecutor() as executor:
+        large_write = executor.submit(upsert_large_rows, client.create_session(), 60_000)
+        assert is_started.wait(60)
+        try:
+            client.create_session().count("notes", timeout_ms=20_000)
+            client.create_session().delete("notes", ["a"], timeout_ms=20_000)
+        finally:
+            is_released.set()
+        large_write.result()
+
+
+def test_write_does_not_overtake_an_abandoned_large_write(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    is_started, is_released = block_large_write(node)
+    with connect_client(1) as client:
+        session = client.create_session()
+        try:
+            while not is_started.is_set():
+                with pytest.raises(TidegateError):
+                    upsert_large_rows(session, 200)
+            with pytest.raises(TidegateError):
+                session.delete("notes", ["0"], timeout_ms=200)
+            assert node.writes[-1].upserts
+        finally:
+            is_released.set()
+        session.delete("notes", ["0"], timeout_ms=60_000)

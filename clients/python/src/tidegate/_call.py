@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from tidegate import _messages_pb2 as messages
-from tidegate._connection import Outcome
+from tidegate._connection import Connection, Outcome
 from tidegate._encoding import has_generated_id_marker, is_request_id_old, renew_request_id
 from tidegate._errors import (
     ACCESS_CODES,
@@ -21,7 +21,7 @@ from tidegate._errors import (
     convert_error,
     create_argument_error,
 )
-from tidegate._routing import Member, find_leader
+from tidegate._routing import Member, find_leader, is_write_overdue
 from tidegate._task import Context, Done
 from tidegate._token import get_token_timestamp
 from tidegate._upload import MAX_REPORT_GAP_SECONDS
@@ -129,6 +129,8 @@ class Call(Generic[T]):
         self._next_attempt_time = 0.0
         self._backoff = _INITIAL_BACKOFF_SECONDS
         self._attempts: dict[int, Member] = {}
+        self._connections: dict[int, Connection] = {}
+        """The connection of each attempt."""
         self._tried_members: list[Member] = []
         self._repeat_time = math.inf
         """From when a hedge may go to a member that has refused this read."""
@@ -144,8 +146,8 @@ class Call(Generic[T]):
 
     def close(self) -> None:
         """Release the pending attempts."""
-        for id, member in self._attempts.items():
-            member.connection.cancel_request(id)
+        for id in self._attempts:
+            self._connections[id].cancel_request(id)
 
     def advance(self, context: Context, now: float) -> Done[T] | float:
         """Handle the responses that have arrived, and send the next attempt if it is due."""
@@ -224,16 +226,31 @@ class Call(Generic[T]):
         """Return whether a slow upload leaves a tenth of the timeout for the commit."""
         available_seconds = self._deadline - now - self._timeout_ms / 1000 / 10
         return any(
-            member.connection.upload.has_report_within(self._get_stall_limit(), now)
-            and member.connection.estimate_upload_seconds(id) < available_seconds
+            self._connections[id].upload.has_report_within(self._get_stall_limit(), now)
+            and self._connections[id].estimate_upload_seconds(id) < available_seconds
+            for id in self._attempts
+        )
+
+    def _has_slow_upload(self, now: float) -> bool:
+        """Return whether an overdue attempt is still arriving. Its node may answer pings meanwhile.
+
+        A node that only delays reading a large write, to limit its memory, reports no progress.
+        """
+        return any(
+            is_write_overdue(self._connections[id], now)
+            and self._connections[id].upload.has_report_within(self._get_stall_limit(), now)
             for id, member in self._attempts.items()
+            if self._connections[id] is not member.connection
         )
 
     def _is_equally_congested(self, member: Member, now: float) -> bool:
         """Return whether `member` is as busy with a slow upload as a pending attempt's node is."""
 
         def is_uploading(member: Member) -> bool:
-            return member.connection.upload.has_report_within(MAX_REPORT_GAP_SECONDS, now)
+            return any(
+                connection and connection.upload.has_report_within(MAX_REPORT_GAP_SECONDS, now)
+                for connection in (member.connection, member.connection.bulk_connection)
+            )
 
         return is_uploading(member) and any(map(is_uploading, self._attempts.values()))
 
@@ -262,7 +279,9 @@ class Call(Generic[T]):
         cluster, pending = context.cluster, list(self._attempts.values())
         if not self._is_read:
             self._tried_members = pending
-            if pending and not cluster.should_fail_over(pending, now):
+            if pending and not (
+                cluster.should_fail_over(pending, now) or self._has_slow_upload(now)
+            ):
                 return None
             if self._has_timely_upload(now) or (pending and now < (self._overload_end_time or 0)):
                 return None
@@ -330,9 +349,13 @@ class Call(Generic[T]):
                 self._outcomes.append((id, outcome))
                 context.wake()
 
+            connection = member.connection
+            if not self._is_read:
+                connection = context.cluster.select_write_connection(member, len(frame))
+            self._connections[id] = connection
             self._attempts[id] = member
             self._tried_members.append(member)
-            member.connection.send_request(
+            connection.send_request(
                 id,
                 frame,
                 receive_outcome,
@@ -349,7 +372,7 @@ class Call(Generic[T]):
         self._attempts = {
             id: member
             for id, member in self._attempts.items()
-            if not member.connection.cancel_unsent_request(id)
+            if not self._connections[id].cancel_unsent_request(id)
         }
         if not self._attempts:
             renew_request_id(options)

@@ -31,6 +31,8 @@ _HEDGE_STEP_FACTOR = 1.06
 _RETRY_CREDIT_PER_REQUEST = 0.1
 _RETRY_CREDIT_PER_SECOND = 20.0
 _MAX_RETRY_CREDIT = 200.0
+_MIN_LARGE_WRITE_BYTES = 2 << 20
+"""Above a batch of `bulk_load`, which limits its own bytes in flight."""
 
 
 class Cluster:
@@ -154,6 +156,20 @@ class Cluster:
         targets = (self._update_write_target(now), routing.find_leader(self.members, now))
         target = next((member for member in targets if member in allowed), None)
         return target or routing.select_fallback(allowed, now)
+
+    def select_write_connection(self, member: Member, byte_count: int) -> Connection:
+        """Select the connection to `member` for a write whose frame has `byte_count` bytes.
+
+        A large write would block the reads and pings behind it, so it uses a second connection.
+        Other writes follow it there once its caller has given up, or it could undo them.
+        """
+        connection = member.connection
+        is_large = byte_count >= _MIN_LARGE_WRITE_BYTES
+        if is_large:
+            with self._lock:
+                connection.open_bulk_connection(self._create_connection)
+        bulk = connection.bulk_connection
+        return bulk if bulk and (is_large or bulk.has_abandoned_write()) else connection
 
     def _update_write_target(self, now: float) -> Member | None:
         target = routing.select_for_write(self.members, self._write_target, self._zone, now)

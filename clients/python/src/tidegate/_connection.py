@@ -41,6 +41,7 @@ class Connection:
         connect_error: Why the last attempt to connect failed, or `None` if it succeeded.
         download: The large response that is arriving.
         upload: The progress of the requests on the current stream.
+        bulk_connection: A second connection to the node, once it has had a large write.
     """
 
     def __init__(
@@ -59,6 +60,7 @@ class Connection:
         self.connect_error: TidegateError | None = None
         self.download: Download | None = None
         self.upload = Upload()
+        self.bulk_connection: Connection | None = None
         self._credentials = credentials
         self._binding = binding or ClusterBinding()
         self._peer_cluster_id: int | None = None
@@ -66,6 +68,7 @@ class Connection:
         self._queue: deque[tuple[int, bytes]] = deque()
         self._callbacks: dict[int, Callable[[Outcome], None]] = {}
         self._write_ids: set[int] = set()
+        self._abandoned_write_ids: set[int] = set()
         self._requirements: dict[int, tuple[int, str | None]] = {}
         """The required version and node id of each request that was queued before `state`."""
         self._stream: Stream | None = None
@@ -121,7 +124,13 @@ class Connection:
                 self._remove_request(id)
             return is_queued
 
+    def has_abandoned_write(self) -> bool:
+        """Return whether a write was cancelled after it was sent, and has no response yet."""
+        return bool(self._abandoned_write_ids)
+
     def _remove_request(self, id: int) -> None:
+        if id in self._write_ids and all(entry[0] != id for entry in self._queue):
+            self._abandoned_write_ids.add(id)
         self._callbacks.pop(id, None)
         self._write_ids.discard(id)
         self._requirements.pop(id, None)
@@ -142,6 +151,14 @@ class Connection:
         with self._lock:
             self._is_closed = True
             self.close_stream()
+        if self.bulk_connection is not None:
+            self.bulk_connection.close()
+
+    def open_bulk_connection(self, create_connection: Callable[[str], "Connection"]) -> None:
+        """Set `bulk_connection`, unless it exists or this connection is closed."""
+        with self._lock:
+            if self.bulk_connection is None and not self._is_closed:
+                self.bulk_connection = create_connection(self.url)
 
     def has_stream(self) -> bool:
         """Return whether a stream has been started and has not ended."""
@@ -264,6 +281,7 @@ class Connection:
                     self._queue = deque(entry for entry in self._queue if entry[0] != id)
                     outcomes.append((id, error))
             self._write_ids.difference_update(id for id, _ in outcomes)
+            self._abandoned_write_ids.difference_update(id for id, _ in outcomes)
             answers = [(self._callbacks.pop(id, None), outcome) for id, outcome in outcomes]
         for callback, response in answers:
             if callback is not None:
@@ -278,6 +296,7 @@ class Connection:
             callbacks, self._callbacks = self._callbacks, {}
             self._queue.clear()
             self._write_ids.clear()
+            self._abandoned_write_ids.clear()
             self._requirements.clear()
             self.download, self.upload = None, Upload()
             if self.state is None:

@@ -69,6 +69,12 @@ class Member:
         return self.get_state(now, _WRITE_RESPONSE_TIMEOUT_SECONDS) is not None
 
 
+def is_write_overdue(connection: Connection, now: float) -> bool:
+    """Return whether `connection` has been silent for too long to get writes."""
+    since = connection.unanswered_since
+    return since is not None and now - since >= _WRITE_RESPONSE_TIMEOUT_SECONDS
+
+
 def is_leader_silent(members: Sequence[Member], now: float) -> bool:
     """Return whether the leader is slow to answer, so that another node may replace it."""
     leader = find_leader(members, now)
