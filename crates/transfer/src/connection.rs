@@ -9,10 +9,11 @@ use tidegate_client::{
     Client, ClientOptions, ClusterBinding, Connection, CredentialArgs, prefetch_address,
 };
 use tidegate_proto::StatusRequest;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How long a command waits for the status of a node.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the cluster id in `reports`, which are pairs of a cluster id and a URL. It fails if
 /// there are several.
@@ -55,4 +56,22 @@ pub async fn connect_to_cluster(urls: &[String], credentials: &CredentialArgs) -
         }
     }
     Ok(Client::connect(urls, options).await?)
+}
+
+/// Keeps the members of `client` current, which it does itself only while it sends requests. A dump
+/// bypasses it. This never returns.
+pub(crate) async fn refresh_members(client: Client) {
+    for attempt_index in 0_usize.. {
+        sleep(REFRESH_INTERVAL).await;
+        let members = client.list_members();
+        let Some((_, connection)) = members.get(attempt_index % members.len().max(1)) else {
+            continue;
+        };
+        // A node that is not ready can report the members of an earlier time.
+        if let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, connection.call(StatusRequest {})).await
+            && status.is_ready
+        {
+            client.set_members(&status.members);
+        }
+    }
 }

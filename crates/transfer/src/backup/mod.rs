@@ -28,6 +28,7 @@ use self::sink::{
 };
 use self::versions::VersionList;
 use crate::cluster::{Cluster, ClusterArgs};
+use crate::connection::refresh_members;
 use crate::dump::{Dump, copy_messages};
 use crate::dump_message::DumpMessage;
 use crate::output::{Output, OutputReporter};
@@ -266,6 +267,7 @@ impl BackupWriter {
         cluster: &Cluster,
         reporter: &OutputReporter,
     ) -> Result<DumpHeader> {
+        (cluster.runtime).spawn(refresh_members(cluster.client.clone()));
         let mut dump = Dump::open(cluster, &cluster.urls, &self.create_request())?;
         for _ in 1..MAX_SEGMENT_COUNT {
             match self.write_segment(dump, reporter) {
@@ -300,14 +302,14 @@ fn reports_suspect_rows(error: &anyhow::Error) -> bool {
 
 /// Opens a dump on any member, waiting up to [`RECONNECT_TIMEOUT`] for one.
 fn reopen_dump<'a>(cluster: &'a Cluster, request: &DumpRequest) -> Result<Dump<'a>> {
-    let mut urls = cluster.urls.clone();
-    for (_, connection) in cluster.client.list_members() {
-        if !urls.iter().any(|url| url == connection.get_url()) {
-            urls.push(connection.get_url().to_owned());
-        }
-    }
     let deadline = Instant::now() + RECONNECT_TIMEOUT;
     loop {
+        let mut urls = cluster.urls.clone();
+        for (_, connection) in cluster.client.list_members() {
+            if !urls.iter().any(|url| url == connection.get_url()) {
+                urls.push(connection.get_url().to_owned());
+            }
+        }
         match Dump::open(cluster, &urls, request) {
             Err(error) if is_retryable(&error) && Instant::now() < deadline => {
                 cluster
