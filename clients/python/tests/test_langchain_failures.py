@@ -12,6 +12,7 @@ from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 from tidegate import Client, ErrorCode, Session, TidegateError
 from tidegate import _messages_pb2 as messages
 from tidegate._encoding import _create_uuid7
+from tidegate._token import _decode_token
 from tidegate.langchain import TidegateVectorStore
 
 
@@ -96,6 +97,24 @@ def test_large_add_with_an_unknown_outcome_applies_once(
     with contextlib.suppress(TidegateError):
         copies[0]()
     assert session.count(collection, consistency="strong", timeout_ms=TIMEOUT_MS).count == 0
+
+
+def test_token_names_the_rows_of_a_large_add_whose_response_was_lost(
+    client: Client, session: Session, collection: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    other_session = client.create_session()
+
+    def lose_response(*arguments: Any, **options: Any) -> None:
+        error = TidegateError(ErrorCode.OUTCOME_UNKNOWN, "scripted")
+        error.request_id = _create_uuid7()
+        other_session.upsert(*arguments, **options, request_id=error.request_id)
+        raise error
+
+    monkeypatch.setattr(session, "upsert", lose_response)
+    embedding = DeterministicFakeEmbedding(size=DIMENSION)
+    TidegateVectorStore(embedding, collection, session=session).add_texts(["x" * 60_000] * 20)
+    actual, expected = (_decode_token(s.get_token()).own_rows for s in (session, other_session))
+    assert actual == expected
 
 
 @pytest.mark.parametrize("code", [ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED])

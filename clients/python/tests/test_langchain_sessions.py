@@ -81,6 +81,20 @@ async def test_retriever_adds_documents_with_its_session(store: TidegateVectorSt
     assert {document.id for document in retriever.invoke("refund")} == set("abcd")
 
 
+@pytest.mark.parametrize("name", ["session", "filter"])
+async def test_none_keeps_the_session_and_the_filter_of_a_retriever(
+    store: TidegateVectorStore, name: str
+) -> None:
+    session, store.session = store.session, NonCallableMock(spec=[])
+    retriever = store.as_retriever(session=session, filter={"page_content": "invoice"})
+    arguments: dict[str, Any] = {name: None}
+    retriever.add_documents([Document("printer")], session=None)
+    expected = [Document("invoice", id="b")]
+    assert retriever.invoke("refund", **arguments) == expected
+    assert await retriever.ainvoke("refund", **arguments) == expected
+    assert len(retriever.invoke("refund", filter={})) == 3
+
+
 def test_delete_without_ids_checks_its_arguments(store: TidegateVectorStore) -> None:
     with pytest.raises(TypeError, match="tenant"):
         store.delete([], tenant="acme")

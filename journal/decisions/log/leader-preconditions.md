@@ -20,6 +20,16 @@ A check at apply would change what a logged command does, and so need cluster ve
 Where the leader cannot tell, it refuses: for a watermark before its checkpoint or a forgotten delete, after a change of an alias or a restore, and after a filter of over 64 KiB.
 The history needs no place in checkpoints for that reason.
 
+## What was measured
+
+This change fixes wrong results. An import of 15,000 small rows went over a link of 300 KB/s to one node. These are single runs of a debug build on an overloaded machine.
+
+| Deletes by filter beside it | Without `read_watermark` | With it |
+|---|--:|--:|
+| About 20 a second, matching none of its rows | 6.6 s | 6.9 s |
+| About one a second, matching 20 rows | 7.1 s | 9.1 s |
+| About one every 2 s, matching all rows | 7.3 s | 17.3 s |
+
 ## Options
 
 These were rejected by argument, and not built.

@@ -19,7 +19,7 @@ _HEADER = struct.Struct("<BQIQ")
 _POSITION = struct.Struct("<IQ")
 _OWN_ROW = struct.Struct("<QQ")
 _CHECKSUM_BYTES = 4
-_MAX_OWN_ROWS = 16
+MAX_OWN_ROWS = 16
 _MAX_EXTRA_POSITIONS = 8
 
 
@@ -113,7 +113,7 @@ def _merge_pair(first: _Token, second: _Token, sent_token: str | None = None) ->
             "use the tokens in a request first",
         )
     return latest._replace(
-        own_rows=rows[:_MAX_OWN_ROWS], extra_positions=tuple(newest_by_epoch.values())
+        own_rows=rows[:MAX_OWN_ROWS], extra_positions=tuple(newest_by_epoch.values())
     )
 
 

@@ -12,6 +12,10 @@ from datetime import datetime
 from typing import Any, Literal, Self, TypeAlias, get_args
 
 import numpy as np
+from langchain_core.callbacks import (
+    AsyncCallbackManagerForRetrieverRun,
+    CallbackManagerForRetrieverRun,
+)
 from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore, VectorStoreRetriever
@@ -36,6 +40,7 @@ from tidegate._call import MAX_REQUEST_BYTES
 from tidegate._encoding import check_id_sequence, check_order, convert_ids
 from tidegate._errors import RETRYABLE_CODES, create_argument_error
 from tidegate._json import encode_attribute_rows
+from tidegate._token import MAX_OWN_ROWS
 
 SearchMode: TypeAlias = Literal["vector", "text", "hybrid"]
 """Ranks documents by their embedding, by their words with BM25, or by both."""
@@ -107,10 +112,32 @@ def _check_search_mode(search_mode: SearchMode) -> SearchMode:
     return search_mode
 
 
+def _remove_unset_scope(arguments: dict[str, Any]) -> dict[str, Any]:
+    """`None` would replace a retriever's `session` or `filter`, which may limit it to a tenant."""
+    return {
+        name: value
+        for name, value in arguments.items()
+        if value is not None or name not in ("session", "filter")
+    }
+
+
 class _SessionRetriever(VectorStoreRetriever):
     """Adds documents with the session of its searches, which then see them."""
 
+    def _get_relevant_documents(
+        self, query: str, *, run_manager: CallbackManagerForRetrieverRun, **kwargs: Any
+    ) -> list[Document]:
+        kwargs = _remove_unset_scope(kwargs)
+        return super()._get_relevant_documents(query, run_manager=run_manager, **kwargs)
+
+    async def _aget_relevant_documents(
+        self, query: str, *, run_manager: AsyncCallbackManagerForRetrieverRun, **kwargs: Any
+    ) -> list[Document]:
+        kwargs = _remove_unset_scope(kwargs)
+        return await super()._aget_relevant_documents(query, run_manager=run_manager, **kwargs)
+
     def add_documents(self, documents: list[Document], **kwargs: Any) -> list[str]:
+        kwargs = _remove_unset_scope(kwargs)
         kwargs.setdefault("session", self.search_kwargs.get("session"))
         return super().add_documents(documents, **kwargs)
 
@@ -230,8 +257,9 @@ class TidegateVectorStore(VectorStore):
     ) -> list[str]:
         """Embed and upsert `texts`, and return their ids. A missing id is generated.
 
-        Up to 10,000 texts and 31 MiB are one atomic write. More texts, or those that do not arrive
-        in time, are a `Session.bulk_load`. `batch_timeout_ms` is the timeout of each write.
+        Up to 10,000 texts and 31 MiB are one atomic write. More texts are a `Session.bulk_load`,
+        and so are over 1 MiB whose one write gets a retryable error. `batch_timeout_ms` is the
+        timeout of each write.
         `batch_size` limits the texts in one call of the embedding model. As in LangChain's
         time-weighted retriever, which passes it on, `current_time` is the default of the metadata
         `created_at` and `last_accessed_at`. Any `kwargs` raise `TypeError`.
@@ -277,6 +305,17 @@ class TidegateVectorStore(VectorStore):
                     if not is_large or error.code not in RETRYABLE_CODES:
                         raise
                     if self._resolve_outcome(session, error, batch_timeout_ms):
+                        # A repeat applies nothing, but its token names its rows.
+                        with contextlib.suppress(TidegateError):
+                            session.write(
+                                self.collection,
+                                ids=row_ids[-MAX_OWN_ROWS:],
+                                vectors=vectors[-MAX_OWN_ROWS:],
+                                attributes=attributes[-MAX_OWN_ROWS:],
+                                conditions=_UNSATISFIABLE_CONDITIONS,
+                                request_id=error.request_id or "",
+                                timeout_ms=batch_timeout_ms,
+                            )
                         return row_ids
                 # The link or the node may be too slow for the write, but not for batches.
                 is_single_write = False
