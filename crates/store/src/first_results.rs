@@ -1,9 +1,10 @@
 //! Files that let a replay give a write its first result without the long strings that decided it.
 //!
 //! A single node has no other copy of a damaged string, and replays its log over a
-//! [placeholder](crate::verification). So it stores `TIMESTAMP.result` before it publishes a write for
-//! which a filter has matched a long string, or an updated row was too large. A write without such a file
-//! had neither, if the [`Coverage`] includes it. Checkpoints remove the files.
+//! [placeholder](crate::verification). So it stores the result of a write before it publishes it, if a
+//! filter has matched a long string, or an updated row was too large. A write without a stored result had
+//! neither, if the [`Coverage`] includes it. The results of a batch share the file `TIMESTAMP.result`, which
+//! is named after the last of them. Checkpoints remove the files.
 //!
 //! A replay precedes the indexes, so a delete by filter can read a damaged string that it did not need
 //! at first. Up to the timestamp in `results-end`, the files spare it the placeholder too.
@@ -25,6 +26,11 @@ const FORMAT: FileFormat = FileFormat {
     magic: *b"TGRESULT",
     version: 1,
 };
+/// A result file of [`FORMAT`] holds one result, without its timestamp.
+const BATCH_FORMAT: FileFormat = FileFormat {
+    version: 2,
+    ..FORMAT
+};
 const RESULT_SUFFIX: &str = ".result";
 /// A build that records no results takes this for an obsolete checkpoint file, and removes it at its
 /// start. So its writes are never covered.
@@ -45,7 +51,7 @@ pub(crate) enum FirstResult {
 struct Coverage {
     /// They are later than this.
     start_timestamp: Timestamp,
-    /// Those that have a file, so that a start detects its loss.
+    /// Those that name a file, so that a start detects its loss.
     result_timestamps: BTreeSet<Timestamp>,
 }
 
@@ -62,18 +68,18 @@ pub(crate) struct FirstResults {
     unsaved: Vec<(Timestamp, FirstResult)>,
 }
 
-/// Returns the timestamp of the command whose result is in the file `name`.
+/// Returns the timestamp of the last command whose result is in the file `name`.
 pub(crate) fn parse_result_name(name: &str) -> Option<Timestamp> {
     Some(Timestamp(name.strip_suffix(RESULT_SUFFIX)?.parse().ok()?))
 }
 
-fn read_value<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
-    postcard::from_bytes(&read_file(path, FORMAT)?).map_err(io::Error::other)
+fn read_value<T: DeserializeOwned>(path: &Path, format: FileFormat) -> io::Result<T> {
+    postcard::from_bytes(&read_file(path, format)?).map_err(io::Error::other)
 }
 
-fn write_value(path: &Path, value: &impl Serialize) -> io::Result<()> {
+fn write_value(path: &Path, format: FileFormat, value: &impl Serialize) -> io::Result<()> {
     let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
-    write_file(path, FORMAT, &bytes).map(drop)
+    write_file(path, format, &bytes).map(drop)
 }
 
 fn read_end_timestamp(directory: &Path) -> Option<Timestamp> {
@@ -102,6 +108,18 @@ fn get_result_path(directory: &Path, timestamp: Timestamp) -> PathBuf {
     directory.join(format!("{}{RESULT_SUFFIX}", timestamp.0))
 }
 
+/// Returns the results in the file that is named after `timestamp`.
+fn read_results(
+    directory: &Path,
+    timestamp: Timestamp,
+) -> io::Result<Vec<(Timestamp, FirstResult)>> {
+    let path = get_result_path(directory, timestamp);
+    match BATCH_FORMAT.detect_version(&path, FORMAT)? {
+        FORMAT => Ok(vec![(timestamp, read_value(&path, FORMAT)?)]),
+        format => read_value(&path, format),
+    }
+}
+
 impl FirstResults {
     /// Loads the results after `checkpoint_timestamp`. After a failure, the files cover no earlier command.
     pub fn load(directory: &Path, checkpoint_timestamp: Timestamp) -> io::Result<Self> {
@@ -114,11 +132,10 @@ impl FirstResults {
         if !fs::exists(&path)? {
             return Ok(results);
         }
-        let coverage: Coverage = read_value(&path)?;
+        let coverage: Coverage = read_value(&path, FORMAT)?;
         for &timestamp in &coverage.result_timestamps {
             if timestamp > checkpoint_timestamp {
-                let result = read_value(&get_result_path(directory, timestamp))?;
-                results.loaded.insert(timestamp, result);
+                results.loaded.extend(read_results(directory, timestamp)?);
             }
         }
         results.coverage = Some(coverage);
@@ -135,7 +152,7 @@ impl FirstResults {
                 start_timestamp: timestamp,
                 result_timestamps: BTreeSet::new(),
             };
-            write_value(&directory.join(COVERAGE_FILE_NAME), &coverage)?;
+            write_value(&directory.join(COVERAGE_FILE_NAME), FORMAT, &coverage)?;
             self.coverage = Some(coverage);
         }
         Ok(())
@@ -160,8 +177,10 @@ impl FirstResults {
         self.loaded.remove(&timestamp)
     }
 
-    pub fn add_result(&mut self, timestamp: Timestamp, result: FirstResult) {
+    /// Returns whether `result` is the first of its batch, and so causes a file.
+    pub fn add_result(&mut self, timestamp: Timestamp, result: FirstResult) -> bool {
         self.unsaved.push((timestamp, result));
+        self.unsaved.len() == 1
     }
 
     pub fn record_filter_delete(&mut self, timestamp: Timestamp) {
@@ -175,11 +194,13 @@ impl FirstResults {
             self.unsaved_end_timestamp.take(),
         );
         let Some(coverage) = &mut self.coverage else {
-            return Ok(());
+            // A failed `start_recording` or `remove_coverage` can have left a file that covers `results`.
+            return match results.is_empty() {
+                true => Ok(()),
+                false => remove_coverage(directory),
+            };
         };
-        if !results.is_empty()
-            && let Err(error) = coverage.write_results(directory, &results, store)
-        {
+        if let Err(error) = coverage.write_results(directory, &results, store) {
             self.coverage = None;
             return remove_coverage(directory).and(Err(error));
         }
@@ -192,19 +213,24 @@ impl FirstResults {
 }
 
 impl Coverage {
-    /// Writes the files of `results`, and then lists them in place of those that `store` has checkpointed.
+    /// Writes the file of `results`, if there are any, and then lists it in place of those that `store` has checkpointed.
     fn write_results(
         &mut self,
         directory: &Path,
         results: &[(Timestamp, FirstResult)],
         store: &Store,
     ) -> io::Result<()> {
+        let Some(&(last_timestamp, _)) = results.last() else {
+            return Ok(());
+        };
         let checkpoint_timestamp = store.get_checkpoint().map(|current| current.timestamp);
         (self.result_timestamps).retain(|&timestamp| Some(timestamp) > checkpoint_timestamp);
-        for (timestamp, result) in results {
-            write_value(&get_result_path(directory, *timestamp), result)?;
-            self.result_timestamps.insert(*timestamp);
-        }
-        write_value(&directory.join(COVERAGE_FILE_NAME), self)
+        write_value(
+            &get_result_path(directory, last_timestamp),
+            BATCH_FORMAT,
+            &results,
+        )?;
+        self.result_timestamps.insert(last_timestamp);
+        write_value(&directory.join(COVERAGE_FILE_NAME), FORMAT, self)
     }
 }

@@ -83,8 +83,9 @@ impl State {
             }
             _ => return result,
         };
-        self.first_results.add_result(self.timestamp, first_result);
-        self.effects.scan_cost_bytes += RESULT_COST_BYTES;
+        if self.first_results.add_result(self.timestamp, first_result) {
+            self.effects.scan_cost_bytes += RESULT_COST_BYTES;
+        }
         result
     }
 }

@@ -12,7 +12,7 @@ use tidegate_core::command::{
 };
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, ErrorCode, Timestamp};
-use tidegate_store::file::simulate_full_disk;
+use tidegate_store::file::{FileFormat, read_file, simulate_full_disk, write_file};
 use tidegate_store::{Row, Store, StoreWriter};
 
 use crate::records::{LAYOUTS, create_notes, damage_text, list_paths};
@@ -172,6 +172,57 @@ fn a_replay_logs_a_write_whose_result_file_is_unwritten_or_damaged() {
         let (_, _, log) = apply_log(&mut open_damaged_store(directory), &commands);
         assert!(log.contains("a replayed write can differ"), "{log}");
     }
+}
+
+#[test]
+fn the_results_of_a_batch_share_one_file() {
+    let refused_updates = [500, 501].map(|size| encode_changes(create_update("{}"), Some(size)));
+    let mut commands = Vec::from(refused_updates);
+    commands.push(encode_changes(create_filter_delete(MATCHING_FILTER), None));
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let expected = create_sole_member(directory).apply_commands(START, &commands, |_, _| {});
+    assert_eq!(expected[2].as_ref().unwrap().deleted_count, Some(1));
+    assert_eq!(list_paths(directory, "result").len(), 1);
+    let results = open_damaged_store(directory).apply_commands(START, &commands, |_, _| {});
+    assert_eq!(results, expected);
+}
+
+#[test]
+fn a_replay_reads_a_result_file_of_format_version_1() {
+    let commands = [encode_changes(create_filter_delete(MATCHING_FILTER), None)];
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let expected = apply_log(&mut create_sole_member(directory), &commands);
+    let (path, magic) = (&list_paths(directory, "result")[0], *b"TGRESULT");
+    let bytes = read_file(path, FileFormat { magic, version: 2 }).unwrap();
+    // Version 1 lacks the number of results and the timestamp.
+    let (_, result) = postcard::take_from_bytes::<(usize, Timestamp)>(&bytes).unwrap();
+    write_file(path, FileFormat { magic, version: 1 }, result).unwrap();
+    let mut writer = open_damaged_store(directory);
+    assert_eq!(apply_log(&mut writer, &commands), expected);
+}
+
+#[test]
+fn a_replay_logs_a_write_that_followed_a_failed_start_of_the_recording() {
+    let commands = [encode_changes(create_filter_delete(MATCHING_FILTER), None)];
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    drop(create_sole_member(directory));
+    let path = directory.join(format!("{}.inventory", "f".repeat(32)));
+    let coverage = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    let (_, mut writer) = open_store(directory);
+    writer.set_sole_member(true);
+    simulate_full_disk(directory, true);
+    writer.start_result_recording();
+    simulate_full_disk(directory, false);
+    // The file exists if only the flush of the directory has failed.
+    fs::write(&path, coverage).unwrap();
+    apply_log(&mut writer, &commands);
+    drop(writer);
+    let (_, _, log) = apply_log(&mut open_damaged_store(directory), &commands);
+    assert!(log.contains("a replayed write can differ"), "{log}");
 }
 
 #[test]
