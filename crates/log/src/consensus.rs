@@ -93,6 +93,7 @@ impl OpenLog {
         if least_term > wal.get_vote().map_or(0, |vote| vote.leader_id.term) {
             wal.set_vote(Vote::new(least_term, context.get_replica()));
         }
+        context.logged_membership.set_log(&wal);
         Ok(Self { wal, guard })
     }
 

@@ -40,7 +40,7 @@ use crate::replication::{FragmentStore, ReplicationRouter};
 use crate::required_version::RequiredVersion;
 use crate::service;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
-use crate::transfer::{CheckpointLeases, Leases};
+use crate::transfer::{CheckpointLeases, Leases, LoggedMembership};
 use crate::transport::{
     Connection, Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response, Runtimes,
 };
@@ -64,6 +64,7 @@ pub(crate) struct Context {
     pub(crate) peer_builds: Mutex<BTreeMap<ReplicaId, BuildVersion>>,
     pub(crate) clock: ClusterClock,
     pub(crate) view: watch::Sender<ClusterView>,
+    pub(crate) logged_membership: LoggedMembership,
     pub(crate) member_history: watch::Sender<MemberHistory>,
     /// Held while `member_history` is written.
     pub(crate) member_history_lock: Mutex<()>,
@@ -148,6 +149,7 @@ impl Context {
                 MemberHistory::read_file(&config.directory)?.unwrap_or_default(),
             ),
             member_history_lock: Mutex::default(),
+            logged_membership: LoggedMembership::default(),
             has_unknown_removals: Marker::UnknownRemovals
                 .is_present(&config.directory)?
                 .into(),

@@ -15,9 +15,22 @@ use crate::admin::make_precondition_error;
 use crate::context::Context;
 use crate::markers::Marker;
 use crate::raft_types::StoredMembership;
-use crate::state_machine::{SnapshotData, get_checkpoint_state};
+use crate::state_machine::get_checkpoint_state;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
 use crate::wal::Wal;
+
+/// Returns the last membership in the checkpoint and `wal`. It reads all entries after the checkpoint.
+pub(crate) fn read_newest_membership(
+    context: &Context,
+    wal: Option<&Wal>,
+) -> io::Result<StoredMembership> {
+    let checkpoint = get_checkpoint_state(&context.store)?;
+    let logged = wal.map(|wal| wal.list_memberships(checkpoint.last_applied.next_index()));
+    let newest = logged
+        .transpose()?
+        .and_then(|mut memberships| memberships.pop());
+    Ok(newest.unwrap_or(checkpoint.membership))
+}
 
 /// Fails if the seeds name no other node, although the checkpoint and `wal` end with several voters.
 pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Result<()> {
@@ -26,14 +39,7 @@ pub(crate) fn check_own_seeds(context: &Context, wal: Option<&Wal>) -> io::Resul
     {
         return Ok(());
     }
-    let checkpoint = get_checkpoint_state(&context.store)?
-        .into_snapshot(SnapshotData::Local)
-        .meta;
-    let logged = wal.map(|wal| wal.list_memberships(checkpoint.last_log_id.next_index()));
-    let membership = logged
-        .transpose()?
-        .and_then(|mut memberships| memberships.pop())
-        .unwrap_or(checkpoint.last_membership);
+    let membership = read_newest_membership(context, wal)?;
     if let Some(voters) = membership.membership().get_joint_config().last()
         && voters.len() > 1
     {

@@ -32,7 +32,7 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::installation::{encode_incomplete_state, strip_incomplete_tag};
 pub(crate) use self::receiver::Receiver;
-pub(crate) use self::repair::is_only_voter;
+pub(crate) use self::repair::{LoggedMembership, is_only_voter};
 pub(crate) use self::source::{
     DifferenceRequest, DifferenceResponse, Leases, serve_live_version, serve_request,
 };

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use tidegate_core::{ClusterVersion, Timestamp};
 use tidegate_store::difference::{DAMAGED_VERSION_MESSAGE, VersionId, find_live_version};
 use tidegate_store::{VersionContent, VersionSource};
@@ -14,9 +15,41 @@ use crate::ReplicatedLog;
 use crate::config::Member;
 use crate::context::Context;
 use crate::raft_types::StoredMembership;
-use crate::state_machine::get_checkpoint_state;
+use crate::seeds::read_newest_membership;
 use crate::transport::Peer;
 use crate::view::ClusterView;
+use crate::wal::{Wal, WeakWal};
+
+/// The newest membership in the log. It is read at its first use, because few starts need it.
+#[derive(Default)]
+pub(crate) struct LoggedMembership(Mutex<(WeakWal, Option<Arc<StoredMembership>>)>);
+
+impl LoggedMembership {
+    pub(crate) fn set_log(&self, wal: &Wal) {
+        *self.0.lock() = (wal.downgrade(), None);
+    }
+
+    /// Blocks on the disk. Returns the checkpoint's membership if the log is not open.
+    fn read_membership(&self, context: &Context) -> io::Result<Arc<StoredMembership>> {
+        let (wal, cached) = &mut *self.0.lock();
+        let membership = match cached.take() {
+            Some(membership) => membership,
+            None => Arc::new(read_newest_membership(context, wal.upgrade().as_ref())?),
+        };
+        Ok(Arc::clone(cached.insert(membership)))
+    }
+}
+
+/// Returns the newest known membership. It can block on the disk.
+fn resolve_membership(context: &Context) -> io::Result<Arc<StoredMembership>> {
+    let membership = Arc::clone(&context.view.borrow().membership);
+    if membership.nodes().next().is_some() {
+        return Ok(membership);
+    }
+    // The view is set only after the replay of a start, which can need the row.
+    (context.logged_membership.read_membership(context))
+        .map_err(|error| io::Error::new(io::ErrorKind::NotConnected, error))
+}
 
 pub(crate) fn is_only_voter(context: &Context, membership: &StoredMembership) -> bool {
     membership.voter_ids().eq([context.get_replica()])
@@ -40,9 +73,10 @@ impl ReplicatedLog {
             let (id, timestamp) = (row.id.to_owned(), row.commit_timestamp);
             let (version, (sender, receiver)) =
                 (VersionId::from_row(collection, row), mpsc::channel());
+            let membership = resolve_membership(&context)?;
             let runtime = context.get_runtimes().network.clone();
             runtime.spawn(async move {
-                sender.send(fetch_version(&context, version, &id, timestamp).await)
+                sender.send(fetch_version(&context, &membership, version, &id, timestamp).await)
             });
             receiver.recv().map_err(|_| io::ErrorKind::Interrupted)?
         })
@@ -53,20 +87,16 @@ impl ReplicatedLog {
 /// version that a peer has.
 async fn fetch_version(
     context: &Arc<Context>,
+    membership: &StoredMembership,
     version: VersionId,
     id: &str,
     timestamp: Timestamp,
 ) -> io::Result<VersionContent> {
-    let mut membership = Arc::clone(&context.view.borrow().membership);
-    if membership.nodes().next().is_none() {
-        // The view is set only after the replay of a start, which can need the row.
-        membership = Arc::new(get_checkpoint_state(&context.store)?.membership);
-    }
     let peers = membership.nodes().map(|(_, member)| member.clone());
     let peers = Vec::from_iter(peers.filter(|member| member.replica != context.get_replica()));
     let result = fetch_from_peers(context, &peers, version, id, timestamp).await;
     // A learner may need this very row before it can answer, so nothing waits for one.
-    result.map_err(|error| match is_only_voter(context, &membership) {
+    result.map_err(|error| match is_only_voter(context, membership) {
         true => {
             let message = "the node has no peer with the row; delete or overwrite the row";
             io::Error::new(io::ErrorKind::NotFound, message)

@@ -99,6 +99,16 @@ pub(crate) struct Wal {
     shared: Arc<Shared>,
 }
 
+/// A handle that keeps no file of a closed log open.
+#[derive(Default)]
+pub(crate) struct WeakWal(Weak<Shared>);
+
+impl WeakWal {
+    pub(crate) fn upgrade(&self) -> Option<Wal> {
+        self.0.upgrade().map(|shared| Wal { shared })
+    }
+}
+
 /// Owns the writer thread. Dropping it completes the requested flushes and closes the log.
 pub(crate) struct WalGuard {
     shared: Arc<Shared>,
@@ -116,6 +126,10 @@ impl Drop for WalGuard {
 }
 
 impl Wal {
+    pub(crate) fn downgrade(&self) -> WeakWal {
+        WeakWal(Arc::downgrade(&self.shared))
+    }
+
     /// Makes every later append record its time in `times`.
     pub(crate) fn record_receipts(&self, times: &Arc<ReceiptTimes>) {
         self.shared.receipt_times.get_or_init(|| Arc::clone(times));
