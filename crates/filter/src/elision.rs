@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::json::JsonText;
 use crate::path::has_value_at;
-use crate::{Condition, Filter, Projection, TypedValue};
+use crate::{Condition, Expression, Filter, Projection, TypedValue};
 
 /// A string whose JSON text has more bytes between its quotes is long.
 pub const MAX_SHORT_STRING_BYTES: usize = 256;
@@ -148,15 +148,28 @@ impl Filter {
         self.condition_count > MAX_EXAMINED_CONDITIONS
             || members.any(|(name, value)| {
                 value.as_str().starts_with([HASH_PREFIX, '[', '{'])
-                    && self.tests_long_string(&name, value)
+                    && self.expression.tests_long_string(&name, value)
             })
     }
 
+    /// Returns the result of [`matches`](Self::matches) for the attributes that `elided` was made
+    /// from, if the conditions that test no long string decide it.
+    #[cold]
+    pub fn match_elided(&self, elided: &str) -> Option<bool> {
+        self.expression.evaluate_partially(&|condition| {
+            let mut members = JsonText::new(elided).iter_members().into_iter().flatten();
+            let is_unknown = members.any(|(name, value)| condition.tests_long_string(&name, value));
+            (!is_unknown).then(|| condition.matches(elided, &mut 0))
+        })
+    }
+}
+
+impl Expression {
     fn tests_long_string(&self, member_name: &str, value: JsonText<'_>) -> bool {
         let mut is_elided =
             |value: JsonText<'_>| value.has_element(|element| element.to_string_hash().is_some());
         let mut is_tested = false;
-        self.expression.visit_conditions(&mut |name, condition| {
+        self.visit_conditions(&mut |name, condition| {
             is_tested = is_tested
                 || (!matches!(condition, Condition::Exists)
                     && has_value_at(name, (member_name, value), &mut is_elided));
@@ -224,6 +237,26 @@ mod tests {
             }
         }
         assert!(counts.iter().all(|&count| count > 100), "{counts:?}");
+    }
+
+    #[test]
+    fn the_short_attributes_can_decide_a_filter_that_tests_a_long_string() {
+        let row = format!(r#"{{"page":1,"text":"{}"}}"#, "word ".repeat(60));
+        let mut elided = String::new();
+        assert!(elide_long_strings(&row, &mut elided));
+        for (json, expected) in [
+            (r#"{TEXT}"#, None),
+            (r#"{"page":1,TEXT}"#, None),
+            (r#"{"page":2,TEXT}"#, Some(false)),
+            (r#"{"$or":[{TEXT},{"page":1}]}"#, Some(true)),
+            (r#"{"$or":[{TEXT},{"page":2}]}"#, None),
+            (r#"{"page":{"$ne":1},TEXT}"#, Some(false)),
+            (r#"{"page":1,"text":{"$ne":"word"}}"#, None),
+        ] {
+            let json = json.replace("TEXT", r#""text":{"$match":"word"}"#);
+            let filter = Filter::parse(&json).unwrap();
+            assert_eq!(filter.match_elided(&elided), expected, "{json}");
+        }
     }
 
     #[test]

@@ -91,17 +91,26 @@ impl<Name> Expression<Name> {
 
     /// Returns the result for every row, if empty filters and empty lists alone decide it.
     pub(crate) fn find_constant_result(&self) -> Option<bool> {
+        self.evaluate_partially(&|expression| {
+            matches!(expression, Self::Attribute { condition: Condition::In(keys), .. } if keys.is_empty())
+                .then_some(false)
+        })
+    }
+
+    /// Returns the result if the [`Self::Attribute`]s for which `find_result` has one decide it.
+    pub(crate) fn evaluate_partially(
+        &self,
+        find_result: &impl Fn(&Self) -> Option<bool>,
+    ) -> Option<bool> {
+        let evaluate_operand = |operand: &Self| operand.evaluate_partially(find_result);
         let (operands, deciding_result) = match self {
             Self::And(operands) => (operands, false),
             Self::Or(operands) => (operands, true),
-            Self::Not(operand) => return Some(!operand.find_constant_result()?),
-            Self::Attribute { condition, .. } => {
-                return matches!(condition, Condition::In(keys) if keys.is_empty())
-                    .then_some(false);
-            }
+            Self::Not(operand) => return Some(!evaluate_operand(operand)?),
+            Self::Attribute { .. } => return find_result(self),
         };
         let mut is_constant = true;
-        for result in operands.iter().map(Self::find_constant_result) {
+        for result in operands.iter().map(evaluate_operand) {
             if result == Some(deciding_result) {
                 return result;
             }

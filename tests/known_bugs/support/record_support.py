@@ -6,7 +6,7 @@ import struct
 import subprocess
 import sys
 
-from cluster_harness import BINARY, Node
+from cluster_harness import BINARY, Cluster, Node, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 LONG_DIMENSION = 264
@@ -46,6 +46,12 @@ def damage_records(node: Node, contents: list[bytes]) -> None:
     assert damaged_count, "no record has the content"
 
 
+def get_applied_timestamp(node: Node) -> int:
+    """Returns 0 if the node does not answer."""
+    status = node.get_status()
+    return int(status.get("applied_timestamp", 0)) if isinstance(status, dict) else 0
+
+
 def has_restarted(node: Node) -> bool:
     return "restarting the process" in pathlib.Path(node.log_path).read_text()
 
@@ -63,3 +69,23 @@ def save_notes(node: Node) -> None:
 
 def delete_note(node: Node, row_id: str) -> bool:
     return bool(node.call("notes", "write", {"deletes": [row_id], "timeout_ms": 2000})[0] == 200)
+
+
+def replay_filter_delete(port: int, delete_filter: object) -> str | None:
+    """Makes a single node with a damaged string replay a delete that has no stored result."""
+    with Cluster(port) as cluster:
+        node, rows = cluster.nodes[0], pathlib.Path(cluster.nodes[0].directory, "rows")
+        settings = {"dimension": 2, "metric": "l2", "text_attributes": ["text"]}
+        node.retry_request("PUT", "/v1/collections/notes", settings, (429, 503, 504))
+        save_notes(node)
+        node.write_rows("notes", {"delete_filter": delete_filter})
+        # A later entry stores that the delete has committed, so its replay precedes the indexes.
+        for _ in range(3):
+            node.write_rows("notes", {"deletes": ["3"]})
+        node.stop()
+        (rows / "results-end").unlink()
+        damage_records(node, [b"note 700."])
+        node.start()
+        marker = rows / "checksum-load-mismatch"
+        assert wait_until(lambda: marker.exists() or node.is_ready(), 90)
+        return "the node has a load mismatch" if marker.exists() else None
