@@ -62,7 +62,7 @@ impl StoreWriter {
     }
 
     /// Sets whether the node is the only voter, so that no peer may have a damaged row. While `is_sole_member`, a step of a staged write
-    /// that reads one fails, instead of waiting for it.
+    /// that reads one fails without asking the peers.
     pub fn set_sole_member(&mut self, is_sole_member: bool) {
         self.state.is_sole_member = is_sole_member;
     }

@@ -76,7 +76,9 @@ impl LogNode {
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
                 drop(snapshot);
                 if !(changes.base.updates.is_empty() && changes.conditional_deletes.is_empty())
-                    && let Err(error) = self.verify_changed_rows(write).await
+                    && let Err(error) = self
+                        .verify_changed_rows(write, command.collection, &changes)
+                        .await
                 {
                     return self.commit_refusal(write, error).await;
                 }
@@ -111,28 +113,47 @@ impl LogNode {
         }
     }
 
-    /// Refuses `write` if it needs a damaged row that no peer can repair. In the log, it would block
-    /// every later write.
-    async fn verify_changed_rows(&self, write: &PreparedWrite) -> Result<()> {
-        if get_mapped_bytes() == 0 || self.is_repeat(write) {
+    /// Refuses `write`, which has `changes`, if it needs a row that is damaged on this node. If no peer
+    /// had that row either, the write would block every later one in the log.
+    async fn verify_changed_rows(
+        &self,
+        write: &PreparedWrite,
+        collection: &str,
+        changes: &RowChanges<'_>,
+    ) -> Result<()> {
+        if get_mapped_bytes() == 0 {
             return Ok(());
         }
-        let has_other_voter = timeout_at(write.deadline.into(), self.replica.log.has_other_voter());
-        let message = "the write was not applied: the node was starting for its whole timeout_ms";
-        if (has_other_voter.await).map_err(|_| Error::unavailable(message))? {
+        let snapshot = self.replica.store.pin_latest();
+        if snapshot.has_cached_intact_rows(collection, changes) || self.is_repeat(write) {
             return Ok(());
         }
-        let (encoded, snapshot) = (write.command.clone(), self.replica.store.pin_latest());
-        let verify_rows = move || {
-            let command = Command::decode(&encoded)?;
-            let Operation::ChangeRows { changes, .. } = &command.operation else {
-                return Ok(());
-            };
-            let result = snapshot.verify_changed_rows(command.collection, changes);
-            result.map_err(DamagedRow::to_sole_member_error)
+        let encoded = write.command.clone();
+        let verify_rows = move || match Command::decode(&encoded) {
+            Ok(Command {
+                collection,
+                operation: Operation::ChangeRows { changes, .. },
+                ..
+            }) => snapshot.verify_changed_rows(collection, &changes),
+            _ => Ok(()),
         };
-        let result = tokio::task::spawn_blocking(verify_rows).await;
-        result.map_err(|_| Error::unavailable("the write was not applied: the node is stopping"))?
+        let create_error =
+            |cause| Error::unavailable(format!("the write was not applied: {cause}"));
+        let verification = async {
+            match tokio::task::spawn_blocking(verify_rows).await {
+                Ok(Ok(())) => Ok(()),
+                Ok(Err(DamagedRow)) if self.replica.log.has_other_voter().await => {
+                    Err(create_error(
+                        "one of its rows is damaged on this node; retry it, and if that keeps \
+                         failing, delete or overwrite the row that the node's log names",
+                    ))
+                }
+                Ok(Err(damage)) => Err(damage.to_sole_member_error()),
+                Err(_) => Err(create_error("the node is stopping")),
+            }
+        };
+        (timeout_at(write.deadline.into(), verification).await)
+            .map_err(|_| create_error("the node could not verify its rows within timeout_ms"))?
     }
 
     /// Fails `write`, which has not been proposed, with `cause`. A `FAILED_PRECONDITION` goes through

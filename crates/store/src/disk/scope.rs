@@ -14,10 +14,10 @@ use super::read_ahead;
 pub struct DamagedRow;
 
 impl DamagedRow {
-    /// Returns the error of a request on a node that has no peer to repair the row.
+    /// Returns the error of a request for a row that no peer can repair.
     pub fn to_sole_member_error(self) -> Error {
-        let message = "a row is damaged, and the node has no peer; delete or overwrite the row \
-                       that its log names";
+        let message = "a row is damaged, and no peer has an intact copy; delete or overwrite the row \
+                       that the node's log names";
         Error::new(ErrorCode::FailedPrecondition, message)
     }
 }

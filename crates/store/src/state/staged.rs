@@ -14,7 +14,7 @@ use tidegate_core::{ClusterVersion, CollectionId, Command, Error, Result, Timest
 
 use super::State;
 use crate::cluster_version::decode_part;
-use crate::disk::run_disk_read;
+use crate::disk::{run_disk_read, try_background_read};
 use crate::pins::PinRegistry;
 use crate::write::Preparation;
 use crate::{Metadata, TableChanges};
@@ -133,13 +133,14 @@ impl State {
                         .is_none();
                     let table_key = self.find_table_key(write.collection);
                     let table = &mut self.tables[table_key.expect("the collection exists")];
-                    let mut run_step = || {
+                    let run_step = || {
                         let (preparation, version) = (&mut write.preparation, write.version);
                         preparation.run_step(table, &parts, version, budget, may_update, registry)
                     };
                     let progress = match self.is_sole_member {
                         true => run_disk_read(run_step).map(|(progress, _)| progress),
-                        false => Ok(run_step()),
+                        // It waits for a repair. A wait for a row that no peer has would block the log.
+                        false => try_background_read(run_step),
                     };
                     let progress = match progress {
                         Ok(progress) => progress,

@@ -7,7 +7,7 @@ use tidegate_core::command::staged::StagedAction;
 use tidegate_core::command::{Operation, RowChanges};
 use tidegate_filter::Filter;
 
-use crate::disk::{DamagedRow, StoredBytes, run_disk_read};
+use crate::disk::{DamagedRow, StoredBytes, run_cached_read, run_disk_read};
 use crate::{Snapshot, TableView};
 
 /// Passes the fields that the updates and the conditional deletes of `changes` read to `visit`.
@@ -30,16 +30,24 @@ fn visit_read_fields(table: TableView<'_>, changes: &RowChanges<'_>, visit: fn(S
 }
 
 impl Snapshot {
+    /// Returns whether [`Self::verify_changed_rows`] succeeds without a wait for the disk.
+    pub fn has_cached_intact_rows(&self, collection: &str, changes: &RowChanges<'_>) -> bool {
+        run_cached_read(|| self.read_changed_rows(collection, changes)) == Ok(Some(()))
+    }
+
+    fn read_changed_rows(&self, collection: &str, changes: &RowChanges<'_>) {
+        if let Some(table) = self.find_table(collection) {
+            visit_read_fields(table, changes, |bytes| bytes.visit(|_| ()));
+        }
+    }
+
     /// Fails if an update or a conditional delete of `changes` needs a damaged record. It can block.
     pub fn verify_changed_rows(
         &self,
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<(), DamagedRow> {
-        let Some(table) = self.find_table(collection) else {
-            return Ok(());
-        };
-        run_disk_read(|| visit_read_fields(table, changes, |bytes| bytes.visit(|_| ()))).map(drop)
+        run_disk_read(|| self.read_changed_rows(collection, changes)).map(drop)
     }
 
     /// Starts reading into the page cache what applying `command` will read. It can block.

@@ -1,0 +1,17 @@
+# Bug: a write that needed a row which was damaged on all replicas blocked the log
+
+Status: fixed
+
+A lead of an independent tester (a model), who saw searches blocked for 56 s. A developer (a model) reproduced it: after an update of such a row, no write committed, not even the row's delete.
+
+**Cause.** Only a sole voter refused a write that needs a damaged row. In a cluster it entered the log, and each apply thread waited for a peer's copy.
+
+**Fix.** Every accepting node verifies the rows of an update or a `delete_if` first. In a cluster, damage starts the repair and gives `UNAVAILABLE`, so clients try another replica.
+A step of a staged write still waits for a repair, but fails with `FAILED_PRECONDITION` if the peers that answer have no intact copy.
+
+**Limit.** The log still waits if the last intact copy is lost between that check and the apply.
+
+**Cost.** The accepting node of a cluster reads an updated row with records twice: inline if it is cached, and otherwise on another thread, which adds one disk read to the latency. That was not measured.
+A single node no longer changes threads for a cached row.
+
+**Test.** `tests/known_bugs/fixed/write_of_row_damaged_on_all_replicas.py`.
