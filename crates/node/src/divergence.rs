@@ -40,6 +40,16 @@ impl RebuildPolicy {
         })
     }
 
+    /// `member_count` is 0 during the replay of a start.
+    fn describe_load_mismatch_step(&self, member_count: usize) -> String {
+        match (member_count, self.has_peer_seeds) {
+            (1, _) | (0, false) => "restore a backup into an empty data directory, or accept the \
+                                    rows as docs/internals/checksums.md describes"
+                .into(),
+            _ => self.describe_next_step(),
+        }
+    }
+
     fn describe_next_step(&self) -> String {
         match self.get_remaining_delay().as_secs().div_ceil(60) {
             _ if !self.has_peer_seeds => "restart it with --seeds to rebuild it".into(),
@@ -82,12 +92,7 @@ impl LogNode {
         let problem = match (own_state, shard_state) {
             (ChecksumState::ChecksumMismatch, _) if log.has_load_mismatch() => Some(format!(
                 "the node loaded other rows than it had saved, and does not serve them; {}",
-                match log.list_members().len() {
-                    ..=1 => "restore a backup into an empty data directory, or accept the rows as \
-                          docs/internals/checksums.md describes"
-                        .into(),
-                    _ => self.rebuild_policy.describe_next_step(),
-                }
+                (self.rebuild_policy).describe_load_mismatch_step(log.list_members().len())
             )),
             (ChecksumState::ChecksumMismatch, _) => Some(format!(
                 "the node's rows differ from those of the majority; {}",
@@ -156,4 +161,26 @@ pub fn quarantine_divergent_files(config: &NodeConfig) -> io::Result<()> {
     move_log_and_rows(directory, &quarantine)?;
     fs::write(directory.join(REBUILD_FILE_NAME), [])?;
     sync_directory(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_single_node_with_a_load_mismatch_is_told_to_restore_a_backup() {
+        for (member_count, has_peer_seeds, expected) in [
+            (0, true, false),
+            (3, true, false),
+            (0, false, true),
+            (1, true, true),
+        ] {
+            let policy = RebuildPolicy {
+                has_peer_seeds,
+                last_rebuild_time: None,
+            };
+            let step = policy.describe_load_mismatch_step(member_count);
+            assert_eq!(step.contains("restore a backup"), expected, "{step}");
+        }
+    }
 }
