@@ -15,12 +15,13 @@ In the replay, a row with a placeholder matches only if that file lists it. Most
 |---|---|
 | A checkpoint before the answer | It writes up to 128 MiB while the log waits, and readers would see the result first. |
 | The matching ids in the command | Other writes can change the rows between the evaluation and the commit. |
-| A file for each such write | Chosen. It changes no command, and other releases ignore it. |
+| A file for each such write, and [later](result-files-serialize-writes.md) for each batch | Chosen. It changes no command, and other releases ignore it. |
 
 **Limit.** The first result is unknown if its file could not be written or read, if an earlier build applied the write, or if the cluster had another voter at that time. The node then logs each write that tests a lost string
 or updates its row, and after it every write with a condition, an update, a filter or a scope. A restart during the replay forgets the reports of the writes that only follow.
+That limit remains: the write is committed before its result is known, and a second copy of the file would share its disk.
 
-**Cost.** Such a write takes four more flushes on the apply thread, and 64 KiB of the checkpoint interval. Neither was measured.
+**Cost.** A batch with such a write takes four more flushes on the apply thread, and 64 KiB of the checkpoint interval. Neither was measured.
 
 **Test.** `a_replay_over_a_placeholder_has_the_first_results`, `a_replay_logs_a_write_whose_result_file_is_unwritten_or_damaged`, `a_placeholder_replaces_only_the_damaged_string`,
-and `tests/known_bugs/fixed/placeholder_replay_changes_results.py`.
+and `tests/known_bugs/fixed/placeholder_replay_changes_results.py`. `tests/known_bugs/deterministic/lost_result_file_changes_replay.py` shows the limit, as an expected failure.
