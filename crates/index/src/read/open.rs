@@ -116,10 +116,22 @@ impl ReadView {
             .pin(timestamp)
             .ok_or(ViewRefusal::Expired)?;
         // A collection that was dropped after `timestamp` has no indexes, and is scanned.
-        let indexes = snapshot.find_table(name).and_then(|table| {
+        let collection = snapshot
+            .find_table(name)
+            .map(|table| table.get_collection());
+        let indexes = collection.and_then(|collection| {
             let collections = pipeline.feed.collections.load();
-            collections.get(&table.get_collection().id).cloned()
+            collections.get(&collection.id).cloned()
         });
+        // No scan replaces a text index.
+        if required.intersects(IndexSet::TEXT | IndexSet::NEW_TEXT)
+            && collection.is_some_and(|collection| !collection.text_attributes.is_empty())
+            && indexes
+                .as_ref()
+                .is_none_or(|indexes| indexes.text.is_none())
+        {
+            return Err(ViewRefusal::Expired);
+        }
         if let Some(indexes) = &indexes {
             for backlog in indexes.select_indexes(required).map(|index| &index.backlog) {
                 check_watermark(backlog.get_watermark(available))?;

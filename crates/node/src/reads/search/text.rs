@@ -94,11 +94,12 @@ impl<R: SearchOperation> ClientSearch<R> {
             self.request.set_vector_hits(index, hits);
         }
         let view = self.wait_for_view_at(node, answer.watermark).await;
-        // A change of `text_attributes` replaces the text index with one that has no history.
+        // A change of `text_attributes` replaces the text index with one that has no history, and the
+        // deletion of a collection removes it.
         if matches!(view, Err(ViewRefusal::Expired))
             && Instant::now() < self.requirements.get_deadline()
         {
-            *minimum = answer.watermark.0.next();
+            *minimum = (answer.watermark.0.next()).max(node.replica.engine.get_watermark().0);
             return Ok(None);
         }
         node.replica.log.check_serving()?;
