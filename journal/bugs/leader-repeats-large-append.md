@@ -15,4 +15,6 @@ That outage is worse than the wasted traffic, so the commit was reverted, with i
 
 The next attempt is to send the probed append whole. A follower without disk space needs more, because it accepts an empty append and refuses the entries.
 
-**Test.** None. `a_returning_follower_pulls_from_its_zone` passes for its seeds, but a change of message timing can make one of them meet this bug.
+**Expected failure.** `tests/known_bugs/timing_dependent/leader_repeats_large_append.py` shows the follower without disk space, which got a write of 1.2 MB about 29 times in 3 s.
+A follower that restarted while its peers did not answer got no repeats in that setup, for an unknown reason.
+`a_returning_follower_pulls_from_its_zone` passes for its seeds, but a change of message timing can make one of them meet this bug.

@@ -10,4 +10,6 @@ The rest is mostly row checkpoints, of 10 to 17 flushes each. The lease stays, b
 
 **Test.** `saved_indexes_are_purged_while_the_log_waits_for_a_replica`.
 
+**What remains.** A purge of ten small collections needs about 40 flushes in sequence. `tests/known_bugs/timing_dependent/purge_flushes_in_sequence.py` counts them, as an expected failure above 30.
+
 **Cost.** A purge can have two writers on the disk. It now needs ready indexes at its start, not at its last step.
