@@ -40,6 +40,9 @@ pub struct ImportArgs {
     /// For NumPy files without ids, replace the existing rows that have the same row numbers
     #[arg(long)]
     overwrite: bool,
+    /// Overwrite rows in a checksum dispute; a batch of a killed import can then replace newer rows for 125 s
+    #[arg(long)]
+    allow_disputed: bool,
     /// Only check the rows, without contacting a cluster
     #[arg(long)]
     dry_run: bool,
@@ -228,9 +231,12 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
             vector_type: vector_type.unwrap_or_default(),
         },
         has_collection: settings.is_some(),
-        cluster: cluster
-            .as_ref()
-            .map(|cluster| (cluster, Uploader::new(cluster, name))),
+        cluster: cluster.as_ref().map(|cluster| {
+            (
+                cluster,
+                Uploader::new(cluster, name).with_allow_disputed(args.allow_disputed),
+            )
+        }),
         row_count: 0,
         skipped_count: 0,
     };

@@ -43,6 +43,8 @@ pub(crate) struct Uploader<'a> {
     window: UploadWindow,
     /// The collection's type, while rows must not replace stored ones.
     insert_only_type: Option<VectorType>,
+    /// Whether rows replace stored ones without a read of their versions.
+    is_unconditional: bool,
     pub pending_writes: PendingWrites,
 }
 
@@ -59,8 +61,16 @@ impl<'a> Uploader<'a> {
             pending_batches: VecDeque::new(),
             window: UploadWindow::new(),
             insert_only_type: None,
+            // Only one process ever writes to a staging collection.
+            is_unconditional: is_staging_name(collection),
             pending_writes: PendingWrites::default(),
         }
+    }
+
+    /// With `allow_disputed`, reads no versions, since a checksum dispute refuses that.
+    pub fn with_allow_disputed(mut self, allow_disputed: bool) -> Self {
+        self.is_unconditional |= allow_disputed;
+        self
     }
 
     /// Sets whether the following rows must not replace stored ones, the earlier rows included.
@@ -138,12 +148,12 @@ impl<'a> Uploader<'a> {
             ..WriteRequest::default()
         };
         let (session, insert_only_type) = (self.cluster.session.clone(), self.insert_only_type);
+        let is_unconditional = self.is_unconditional;
         let response = self
             .pending_writes
             .spawn_write(&self.cluster.runtime, async move {
                 let start = Instant::now();
-                // Only one process ever writes to a staging collection.
-                if insert_only_type.is_none() && is_staging_name(&request.collection) {
+                if insert_only_type.is_none() && is_unconditional {
                     write_with_retries(session, request).await?;
                 } else {
                     write_rows(&session, request, insert_only_type).await?;
