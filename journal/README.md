@@ -62,6 +62,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Epochs form a tree, and their numbers decide nothing](decisions/log/epoch-branches.md) (superseded)
 - [Replacing a lost leader in 60 ms](decisions/log/fast-failover.md)
 - [Restarting while a member is down](decisions/log/flush-record.md)
+- [Preconditions that the leader checks](decisions/log/leader-preconditions.md)
 - [What the log assumes of openraft and the file system](decisions/log/log-audit.md)
 - [The replicated log](decisions/log/log.md) (superseded)
 - [One invariant for all membership changes](decisions/log/membership-witnesses.md)
@@ -181,30 +182,22 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
-- [A bulk write that a short partition holds in transit restores a deleted row](bugs/bulk-write-passes-short-partition.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
-- [A replica with a wrong row serves it throughout a dispute](bugs/disputed-replica-serves-wrong-row.md)
+- [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
+- [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
-- [A large write through an index node restores a deleted row after a short outage](bugs/index-node-write-passes-short-outage.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
-- [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
-- [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
 - [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
-- [A write that queries a leader in a minority can undo a later write](bugs/minority-leader-hides-query-delay.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
-- [A search can miss an own row that the token no longer names](bugs/older-own-rows-can-be-missed.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
-- [A delete that 0.3.0 applied can get `INVALID_ARGUMENT` when it is repeated on 0.4.0](bugs/repeat-after-upgrade-denies-applied-delete.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
-- [A replay asks the members of its checkpoint for a damaged row](bugs/replay-asks-former-members-for-damaged-row.md)
-- [A single node's result files are flushed one at a time](bugs/result-files-serialize-writes.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
 ## Fixed bugs
@@ -212,6 +205,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A sharded search keeps running after its caller has left](bugs/abandoned-search-runs-on-shards.md)
 - [Accepting a load mismatch during the replay lost confirmed writes](bugs/acceptance-during-replay-loses-writes.md)
 - [Accepting a loss on a sole voter kept the tokens of lost writes valid](bugs/accepted-loss-keeps-lost-tokens.md)
+- [A delayed staged write undoes a change that follows its last part](bugs/accepted-part-hides-delay.md)
 - [`member add` had no joint entry, so one lost disk could lose acknowledged writes](bugs/addition-without-joint-entry-loses-write.md)
 - [An administrative request through an index node never ended if its log node fell silent](bugs/admin-request-hangs-on-index-node.md)
 - [One delete with over 1,024 array equalities stopped all replicas](bugs/array-delete-filter-stops-all-replicas.md)
@@ -226,6 +220,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [107: times, nullable integers and dataclasses were stored changed](bugs/attribute-values-change.md)
 - [A backup succeeded although its node was divergent or disputed](bugs/backup-continues-after-divergence.md)
 - [`backup` and `export` never ended if their node fell silent](bugs/backup-hangs-on-silent-node.md)
+- [A backup continued only on the nodes that were members when it began](bugs/backup-misses-new-members.md)
 - [`backup --overwrite` replaced a symbolic link and left its target old](bugs/backup-replaces-symbolic-link.md)
 - [`backup` and `export` wait 20 s if the first URL is a removed node that still runs](bugs/backup-waits-for-removed-node.md)
 - [`backup -` wrote a file named `-`](bugs/backup-writes-file-named-dash.md)
@@ -237,6 +232,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A blocked standard error stops a node](bugs/blocked-stderr-stops-cluster.md)
 - [BM25's statistics counted deleted rows](bugs/bm25-counts-deleted-rows.md)
 - [100: `bulk_load` raised, and its batches committed afterwards](bugs/bulk-load-commits-after-error.md)
+- [A bulk write that a short partition holds in transit restores a deleted row](bugs/bulk-write-passes-short-partition.md)
 - [Bulk writes to many collections made searches fail](bugs/bulk-writes-to-many-collections-add-up.md)
 - [Another busy process starves a node's costly requests](bugs/busy-machine-starves-costly-requests.md)
 - [Cancelled reads counted as server failures](bugs/cancelled-reads-fire-failure-alert.md)
@@ -258,6 +254,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The collection limit ignored acknowledged deletions and first results](bugs/collection-limit-ignores-token-and-repeat.md)
 - [61: ids with colliding hashes slowed all writes](bugs/colliding-ids-slow-writes.md)
 - [Commands stayed with a first URL that had no leader](bugs/commands-stay-with-leaderless-node.md)
+- [Concurrent creations could exceed 10,000 collections](bugs/concurrent-creations-exceed-collection-limit.md)
 - [Concurrent creations stalled a leader with many collections](bugs/concurrent-creations-stall-leader.md)
 - [Concurrent deletes by filter abort all replicas, and again when they replay the log](bugs/concurrent-filter-deletes-abort-all-replicas.md)
 - [Of many concurrent large deletes by filter, none commits](bugs/concurrent-filter-deletes-all-time-out.md)
@@ -320,6 +317,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A dispute can outlast the emptying of the wrong replica](bugs/dispute-outlasts-emptied-opponent.md)
 - [A dispute with a dead replica stops the intact majority](bugs/dispute-with-dead-replica-stops-majority.md)
 - [A replica that was never `divergent` repeats a result from its damaged rows](bugs/disputed-replica-repeats-wrong-result.md)
+- [A replica with a wrong row serves it throughout a dispute](bugs/disputed-replica-serves-wrong-row.md)
 - [A diverged node's report stopped a healthy majority](bugs/diverged-report-fences-majority.md)
 - [12: a divergent replica served again after each restart](bugs/divergent-node-serves-after-restart.md)
 - [A restarted divergent replica was never rebuilt](bugs/divergent-replica-never-rebuilt.md)
@@ -389,6 +387,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On a graph under `l2`, searches missed the shortest rows](bugs/graph-short-rows-lose-edges.md)
 - [Plain searches with `k` 5 overloaded a graph](bugs/graph-small-k-overloads.md)
 - [On a graph, rare queries between two topics missed the recall](bugs/graph-two-topic-recall.md)
+- [A grouped hybrid search omitted the row that was the best by both scores](bugs/grouped-hybrid-ignores-vector-tie.md)
 - [Grouped searches with small responses abort their coordinator](bugs/grouped-searches-abort-coordinator.md)
 - [127: a single node whose address had changed could not grow](bugs/growth-after-address-change.md)
 - [Three founders of six voters revived their membership](bugs/half-of-voters-revive-membership.md)
@@ -401,10 +400,14 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A node with TLS sent its derived admin key to an `http://` seed](bugs/http-seed-exposes-admin-key.md)
 - [A hybrid search that was grouped by an array returned too few groups](bugs/hybrid-array-groups-are-too-few.md)
 - [A hybrid search omitted its best rows if both rankings tied](bugs/hybrid-double-tie-omits-best-row.md)
+- [A hybrid search with `weight` 1 fills a group with rows that lack the query's word](bugs/hybrid-group-keeps-zero-score-rows.md)
 - [The rows that filled a group of a hybrid search ignored the text](bugs/hybrid-group-members-ignore-text.md)
+- [A sharded hybrid search fails right after its alias moves to another collection](bugs/hybrid-search-fails-after-collection-switch.md)
 - [A sharded hybrid search fails beside a change of `text_attributes`](bugs/hybrid-search-fails-beside-new-text-attributes.md)
 - [A hybrid search ignored its vector if over 40 rows tied by text](bugs/hybrid-ties-ignore-vector.md)
 - [33: behind a firewall that drops idle flows, each failover stopped writes for 60 s](bugs/idle-flows-delay-failover.md)
+- [A node sheds a read although it has no other](bugs/idle-queue-sheds-reads.md)
+- [`import` could no longer end a checksum dispute](bugs/import-cannot-end-dispute.md)
 - [`import` could not overwrite a row whose record is damaged](bugs/import-cannot-overwrite-damaged-row.md)
 - [Rows committed after `import` had exited](bugs/import-commits-after-failure.md)
 - [An import fails if its link suddenly slows](bugs/import-fails-after-link-slows.md)
@@ -429,6 +432,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [59: an index node had no limit on unsent responses](bugs/index-node-unsent-limit.md)
 - [130: without a leader, index nodes held requests for their whole timeout](bugs/index-node-waits-without-leader.md)
 - [Through an index node, a long write gets `REQUEST_EXPIRED` after an outage](bugs/index-node-write-expires-in-outage.md)
+- [A large write through an index node restores a deleted row after a short outage](bugs/index-node-write-passes-short-outage.md)
 - [18: a costly write through an index node committed after its caller had left](bugs/index-node-write-survives-disconnect.md)
 - [136: a new cluster admitted the old one's index nodes](bugs/index-nodes-of-old-cluster-join-new-map.md)
 - [An outage of the index nodes clears their memory alarm, and no copy fits afterwards](bugs/index-outage-clears-memory-alarm.md)
@@ -450,6 +454,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A killed index node skipped a `rebuild` that it had missed](bugs/killed-copy-skips-rebuild.md)
 - [A killed export or backup left its rows in a temporary directory](bugs/killed-export-leaves-rows.md)
 - [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
+- [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
 - [114: one killed worker blocked `bulk_load` in all forked workers](bugs/killed-worker-blocks-bulk-load.md)
 - [A lagging node accepted creations beyond 10,000 collections](bugs/lagging-node-exceeds-collection-limit.md)
 - [A lagging follower admitted an update that aborted the majority](bugs/lagging-replica-admits-wide-update.md)
@@ -465,15 +470,19 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A LangChain add of over 1 MiB was not atomic](bugs/langchain-large-add-not-atomic.md)
 - [A LangChain store failed if another client created its collection first](bugs/langchain-lost-creation-fails.md)
 - [110: LangChain's MMR search omitted a row that was being updated](bugs/langchain-mmr-drops-updated-row.md)
+- [`session=None` or `filter=None` replaced those of a LangChain retriever](bugs/langchain-none-replaces-retriever-scope.md)
+- [The LangChain store can undo a concurrent change of `text_attributes`](bugs/langchain-overwrites-concurrent-text-attributes.md)
 - [`add_texts` raised `INVALID_ARGUMENT` after it had stored documents](bugs/langchain-partial-add-reports-not-applied.md)
 - [A LangChain delete that had partly applied raised a "did not apply" code](bugs/langchain-partial-delete-reports-not-applied.md)
 - [109: LangChain inverted relevance on an `l2` collection](bugs/langchain-relevance-ignores-metric.md)
 - [The repeat of a large LangChain delete raised a "did not apply" code](bugs/langchain-repeated-delete-reports-not-applied.md)
 - [111: LangChain replaced the id 0](bugs/langchain-replaces-id-zero.md)
+- [After a large LangChain add lost its response, the token did not name its rows](bugs/langchain-resolved-add-lacks-own-rows.md)
 - [113: LangChain could not add again after `delete_collection`](bugs/langchain-store-never-recreates-collection.md)
 - [134: a huge delete or a wide update resets all shard copies](bugs/large-delete-fails-sharded-searches.md)
 - [69: searches with a long `$in` list were never sampled](bugs/large-filter-recall.md)
 - [62: a filter of large floats blocked an I/O thread](bugs/large-float-filter-blocks-node.md)
+- [A large write of the Python client failed the searches of its other sessions](bugs/large-python-write-blocks-other-requests.md)
 - [An idle node answers OVERLOADED forever to a large read](bugs/large-response-is-overloaded-forever.md)
 - [One write larger than the index nodes' free memory makes them discard their copies](bugs/large-write-discards-index-copies.md)
 - [An expired certificate on the leader alone failed `/readyz` on every node](bugs/leader-certificate-stops-shards.md)
@@ -501,6 +510,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A long filter that every row matches passes the guard of deletes](bugs/long-tautology-deletes-all-rows.md)
 - [120: a write with a long timeout got `REQUEST_EXPIRED` after a 130 s outage](bugs/long-write-expires-in-outage.md)
 - [A Python write that was never sent expired in a long partition](bugs/long-write-expires-in-partition.md)
+- [After a reboot the cluster waited for a lost learner, and named no remedy that applied](bugs/lost-learner-has-no-stated-remedy.md)
 - [A majority that had lost `log/` recovered without its writes](bugs/lost-log-directories-hide-lost-writes.md)
 - [A request for the lost position blocked a cluster of mixed builds](bugs/lost-position-request-blocks-mixed-cluster.md)
 - [A replay took a lost result file for "no match"](bugs/lost-result-file-reads-as-no-match.md)
@@ -513,6 +523,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [With many collections, a scrape of `/metrics` stalls searches](bugs/metrics-scrape-stalls-searches.md)
 - [One follower with a memory alarm refused large updates](bugs/minority-alarm-refuses-updates.md)
 - [71: a rare filter that correlates with the vectors had a recall of 0.87](bugs/minority-filter-recall.md)
+- [A write that queries a leader in a minority can undo a later write](bugs/minority-leader-hides-query-delay.md)
 - [A leader with a load mismatch acknowledges writes that are then lost](bugs/mismatched-leader-loses-write.md)
 - [A follower that missed attribute updates aborts at every start](bugs/missed-updates-abort-returning-replica.md)
 - [A single node without `log/` started as an empty database](bugs/missing-log-directory-founds-database.md)
@@ -550,6 +561,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An old member list left a client without a usable node](bugs/old-member-list-strands-client.md)
 - [During an upgrade, a hybrid search returned the hits of its vector alone](bugs/old-node-ignores-text-fields.md)
 - [A checkpoint from a 0.2.0 source replaced the last copy of lost writes](bugs/old-source-overwrites-last-copy.md)
+- [A search can miss an own row that the token no longer names](bugs/older-own-rows-can-be-missed.md)
 - [One deleted row ended the first layout's wait for memory](bugs/one-delete-activates-first-layout.md)
 - [Round trips of 1 s stop writes](bugs/one-second-round-trips-stop-writes.md)
 - [With one member down, one slow clock refused every write](bugs/one-slow-clock-refuses-writes.md)
@@ -610,6 +622,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`proceed-without` marked an intact participant as diverged](bugs/proceed-without-diverges-survivor.md)
 - [25: `proceed-without` failed if a node had missed a replacement](bugs/proceed-without-waits-for-replaced-member.md)
 - [A write that was in flight during a promotion could rest on a learner's log](bugs/promotion-commits-write-on-learner.md)
+- [`purge` reports a stopped node as purged if another node answers at its URL](bugs/purge-counts-other-node-at-url.md)
 - [A purge during a rebuild deleted the saved index](bugs/purge-during-rebuild-drops-index.md)
 - [A purge succeeded in the middle of a shard copy's snapshot](bugs/purge-during-shard-snapshot.md)
 - [Every purge failed after an index node's disk had been full](bugs/purge-fails-after-full-index-disk.md)
@@ -673,15 +686,18 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A repair takes a surviving index node past its memory limit](bugs/repair-overfills-survivor.md)
 - [A repaired replica offers a checkpoint that no peer can install](bugs/repaired-replica-offers-damaged-checkpoint.md)
 - [A repaired replica repeats a write's result from its damaged rows](bugs/repaired-replica-repeats-wrong-result.md)
+- [A delete that 0.3.0 applied can get `INVALID_ARGUMENT` when it is repeated on 0.4.0](bugs/repeat-after-upgrade-denies-applied-delete.md)
 - [A repeat got `OUTCOME_UNKNOWN` after an upgrade from 0.1.0](bugs/repeat-after-upgrade-stays-unknown.md)
 - [A repeat of an applied write got `OVERLOADED` while space was low](bugs/repeat-refused-for-space.md)
 - [101: a repeat after `OUTCOME_UNKNOWN` reported an applied write as not applied](bugs/repeat-reports-not-applied.md)
 - [After `member replace`, one old disk revived the old membership for good](bugs/replace-revives-old-members.md)
 - [The save of a replaced index gives rows the terms of other rows](bugs/replaced-index-saves-wrong-rows.md)
+- [A replay asks the members of its checkpoint for a damaged row](bugs/replay-asks-former-members-for-damaged-row.md)
 - [The documented benchmark of the interfaces panicked](bugs/replay-example-panics.md)
 - [A node never starts if its log has an update of a damaged record](bugs/replay-waits-for-members.md)
 - [A single node became divergent by replaying a delete that had not read its damaged row](bugs/replayed-filter-needs-damaged-row.md)
 - [A replayed shard map made index nodes delete their copies](bugs/replayed-map-deletes-copies.md)
+- [A replica with a load mismatch advised restoring a backup during its replay](bugs/replaying-replica-advises-restore.md)
 - [A replaying replica refused an update of a damaged row as if it had no peer](bugs/replaying-replica-refuses-update.md)
 - [Replicas that replayed their logs did not repair each other's records](bugs/replaying-replicas-wait-for-each-other.md)
 - [A node's own reserve raised a disk alarm that stayed](bugs/reserve-raises-lasting-disk-alarm.md)
@@ -701,6 +717,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Restoring one collection took an alias from another](bugs/restore-moves-alias-of-other-collection.md)
 - [`backup --overwrite` during a restore put rows into other collections](bugs/restore-reads-replaced-backup.md)
 - [`restore` reported "nothing was restored" after it had replaced a collection](bugs/restore-repeat-reports-nothing-restored.md)
+- [A single node's result files are flushed one at a time](bugs/result-files-serialize-writes.md)
 - [`backup --resume` completed a damaged `.partial` file](bugs/resume-keeps-damaged-partial-file.md)
 - [`restore --collection` refused a collection that only a later segment had](bugs/resumed-backup-hides-collection.md)
 - [103: a retry at exactly 32 MiB reported an applied write as not applied](bugs/retry-exceeds-request-limit.md)
@@ -712,6 +729,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A revoked key gave `UNAVAILABLE` while half of the seeds were down](bugs/revoked-key-reports-unavailable.md)
 - [51: under an rlimit, a burst of reads raised an alarm that never ended](bugs/rlimit-alarm-never-ends.md)
 - [After a return to 0.3.0, no purge removed the saved indexes of 0.4.0](bugs/rollback-keeps-deleted-attributes.md)
+- [A write that needed a row which was damaged on all replicas blocked the log](bugs/row-damaged-on-all-replicas-blocks-log.md)
 - [A resumed node of an abandoned epoch marked the healthy majority as diverged](bugs/running-abandoned-node-stops-majority.md)
 - [57: the leader deleted the staging collections of a running restore](bugs/running-restore-is-abandoned.md)
 - [117: the Rust client kept the index nodes of a lost cluster](bugs/rust-client-keeps-stale-index-nodes.md)
