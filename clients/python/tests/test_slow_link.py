@@ -215,3 +215,14 @@ def test_write_does_not_overtake_an_abandoned_large_write(network: Network) -> N
         finally:
             is_released.set()
         session.delete("notes", ["0"], timeout_ms=60_000)
+
+
+def test_large_write_fails_over_from_a_leader_that_answers_pings(network: Network) -> None:
+    leader, follower = start_nodes(network, 7, URLS[:2])
+    _, is_released = block_large_write(leader)
+    with connect_client(2) as client:
+        try:
+            upsert_large_rows(client.create_session(), 20_000)
+        finally:
+            is_released.set()
+    assert any(write.upserts for write in follower.writes)

@@ -231,17 +231,21 @@ class Call(Generic[T]):
             for id in self._attempts
         )
 
-    def _has_slow_upload(self, now: float) -> bool:
-        """Return whether an overdue attempt is still arriving. Its node may answer pings meanwhile.
+    def _is_bulk_link_blocked(self, now: float) -> bool:
+        """Return whether all attempts are on silent bulk connections, whose nodes may answer pings.
 
-        A node that only delays reading a large write, to limit its memory, reports no progress.
+        A node is silent too while it delays reading a stream, but then it reports no progress.
         """
-        return any(
-            is_write_overdue(self._connections[id], now)
-            and self._connections[id].upload.has_report_within(self._get_stall_limit(), now)
-            for id, member in self._attempts.items()
-            if self._connections[id] is not member.connection
-        )
+
+        def is_blocked(connection: Connection, member: Member) -> bool:
+            is_arriving = connection.upload.has_report_within(self._get_stall_limit(), now)
+            return (
+                connection is not member.connection
+                and is_write_overdue(connection, now)
+                and (is_arriving or not connection.is_at_stream_limit())
+            )
+
+        return all(is_blocked(self._connections[id], m) for id, m in self._attempts.items())
 
     def _is_equally_congested(self, member: Member, now: float) -> bool:
         """Return whether `member` is as busy with a slow upload as a pending attempt's node is."""
@@ -280,7 +284,7 @@ class Call(Generic[T]):
         if not self._is_read:
             self._tried_members = pending
             if pending and not (
-                cluster.should_fail_over(pending, now) or self._has_slow_upload(now)
+                cluster.should_fail_over(pending, now) or self._is_bulk_link_blocked(now)
             ):
                 return None
             if self._has_timely_upload(now) or (pending and now < (self._overload_end_time or 0)):
@@ -352,6 +356,10 @@ class Call(Generic[T]):
             connection = member.connection
             if not self._is_read:
                 connection = context.cluster.select_write_connection(member, len(frame))
+            node_id = self._node_id
+            if connection is not member.connection and (state := member.connection.state):
+                # A balancer can lead the second connection to another node.
+                node_id = node_id or state.node_id
             self._connections[id] = connection
             self._attempts[id] = member
             self._tried_members.append(member)
@@ -361,7 +369,7 @@ class Call(Generic[T]):
                 receive_outcome,
                 is_write=not self._is_read,
                 required_version=_get_required_version(self._frame.requests[0]),
-                required_node_id=self._node_id,
+                required_node_id=node_id,
             )
         self._next_attempt_time = now + self._get_check_delay(context)
 

@@ -169,7 +169,10 @@ class Cluster:
             with self._lock:
                 connection.open_bulk_connection(self._create_connection)
         bulk = connection.bulk_connection
-        return bulk if bulk and (is_large or bulk.has_abandoned_write()) else connection
+        if bulk is None or not (is_large or bulk.has_abandoned_write()):
+            return connection
+        state, bulk_state = connection.state, bulk.state
+        return connection if state and bulk_state and state.node_id != bulk_state.node_id else bulk
 
     def _update_write_target(self, now: float) -> Member | None:
         target = routing.select_for_write(self.members, self._write_target, self._zone, now)
@@ -263,6 +266,9 @@ class Cluster:
                 # The URL is that of a balancer, and the previous node needs its own again.
                 self._next_discovery_time = 0.0
             member.node_id = state.node_id
+        if (bulk := connection.bulk_connection) and bulk.count_pending_requests():
+            # The answer tells a write that the node is committing from one that has not arrived.
+            bulk.send_ping()
         request_count = self._request_count - member.request_count_at_ping
         is_busy = request_count >= _REQUESTS_PER_PING * len(self.members)
         # A slow request leaves a frame unanswered too. A ping tells it from a paused node.

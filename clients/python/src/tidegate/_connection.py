@@ -24,6 +24,8 @@ from tidegate._stream import Credentials, Stream, StreamError
 from tidegate._upload import Upload
 
 _MAX_FRAME_BYTES = 256 << 10
+_MAX_IN_FLIGHT_BYTES = 32 << 20
+"""The limit in crates/server/src/grpc/multiplex.rs."""
 _ABANDONED_DOWNLOAD_SECONDS = 0.1
 """A response that nobody awaits may occupy the link for this long."""
 
@@ -69,6 +71,8 @@ class Connection:
         self._callbacks: dict[int, Callable[[Outcome], None]] = {}
         self._write_ids: set[int] = set()
         self._abandoned_write_ids: set[int] = set()
+        self._unanswered_bytes: dict[int, int] = {}
+        """The size of each unanswered write that began a sent frame, as a large one does."""
         self._requirements: dict[int, tuple[int, str | None]] = {}
         """The required version and node id of each request that was queued before `state`."""
         self._stream: Stream | None = None
@@ -127,6 +131,11 @@ class Connection:
     def has_abandoned_write(self) -> bool:
         """Return whether a write was cancelled after it was sent, and has no response yet."""
         return bool(self._abandoned_write_ids)
+
+    def is_at_stream_limit(self) -> bool:
+        """Return whether the node may have stopped reading until it has answered a write."""
+        with self._lock:
+            return sum(self._unanswered_bytes.values()) >= _MAX_IN_FLIGHT_BYTES
 
     def _remove_request(self, id: int) -> None:
         if id in self._write_ids and all(entry[0] != id for entry in self._queue):
@@ -213,8 +222,10 @@ class Connection:
             # The binding may have changed since the last frame.
             self._binding.check_node(self._peer_cluster_id)
             # Concatenated protobuf messages decode as one, with their requests joined.
-            frames = [self._queue.popleft()[1]]
-            byte_count = len(frames[0])
+            id, frame = self._queue.popleft()
+            frames, byte_count = [frame], len(frame)
+            if id in self._write_ids:
+                self._unanswered_bytes[id] = byte_count
             while self._queue and byte_count + len(self._queue[0][1]) <= _MAX_FRAME_BYTES:
                 frames.append(self._queue.popleft()[1])
                 byte_count += len(frames[-1])
@@ -282,6 +293,8 @@ class Connection:
                     outcomes.append((id, error))
             self._write_ids.difference_update(id for id, _ in outcomes)
             self._abandoned_write_ids.difference_update(id for id, _ in outcomes)
+            for id, _ in outcomes:
+                self._unanswered_bytes.pop(id, None)
             answers = [(self._callbacks.pop(id, None), outcome) for id, outcome in outcomes]
         for callback, response in answers:
             if callback is not None:
@@ -297,6 +310,7 @@ class Connection:
             self._queue.clear()
             self._write_ids.clear()
             self._abandoned_write_ids.clear()
+            self._unanswered_bytes.clear()
             self._requirements.clear()
             self.download, self.upload = None, Upload()
             if self.state is None:
