@@ -478,6 +478,7 @@ impl Applier {
                         changes.add_command(command, collection);
                         deletions.add_command(command, collection);
                     });
+                deletions.add_removed_rows(writer);
                 (self.context.deletion_history.lock())
                     .record_entry(deletions, self.context.store.get_applied_timestamp());
                 if is_own_entry {

@@ -27,6 +27,7 @@ pub struct StoreWriter {
     checkpointer: Option<Checkpointer>,
     previous_insertion_count: usize,
     previous_derived_bytes: usize,
+    previous_changes: Vec<crate::TableChanges>,
 }
 
 impl StoreWriter {
@@ -47,6 +48,7 @@ impl StoreWriter {
             checkpointer,
             previous_insertion_count: 0,
             previous_derived_bytes: 0,
+            previous_changes: Vec::new(),
         }
     }
 
@@ -187,6 +189,19 @@ impl StoreWriter {
                 effects.external_bytes as u64,
             );
         }
+        self.previous_changes = effects.changes.tables;
+    }
+
+    /// Returns the name of each collection that the last batch has changed, with the keys of the rows
+    /// that it has removed. Call it right after [`apply_commands`](Self::apply_commands).
+    pub fn iter_removed_keys(
+        &self,
+    ) -> impl Iterator<Item = (&str, impl Iterator<Item = tidegate_core::RowKey>)> {
+        self.previous_changes.iter().filter_map(|changes| {
+            let table = self.state.find_table_writer(changes.collection)?;
+            let keys = (changes.expired.iter()).filter_map(|slot| table.find_removed_key(slot.0));
+            Some((&*table.collection.name, keys))
+        })
     }
 
     /// Returns the agreed timestamp, if any, between the applied state and a batch `proposed` next.

@@ -14,10 +14,11 @@ A check at apply would change what a logged command does, and so need cluster ve
 3. A command that fails is replaced by its outcome query, so the refusal holds for every copy. One whose result depends on an unapplied command gets `OVERLOADED`, and its node sends it again.
    A refused token is not logged, [as before](../../bugs/refused-token-hides-applied-write.md). A repeat is never checked.
 4. A trailer is a metadata update whose condition cannot hold. A leader of an earlier build logs it without effect.
-5. Each replica keeps the hashed ids and the filters of the deletes of the last 180 s, in at most 8 MiB, by commit timestamp. A staged delete counts at its commit.
+5. Each replica keeps the hashed ids and the filters of the deletes of the last 180 s, in at most 8 MiB, by commit timestamp, and the ids that those filters have removed. A staged delete counts at its commit.
+   A drop, a restore or a change of an alias counts as a delete of all rows under that name.
    The accepting node tests a write against those that it has applied, on another thread, and advances the write's watermark. The leader tests the rest, for at most 4 ms.
 
-Where the leader cannot tell, it refuses: for a watermark before its checkpoint or a forgotten delete, after a change of an alias or a restore, and after a filter of over 64 KiB.
+Where the leader cannot tell, it refuses: for a watermark before its checkpoint or a forgotten delete, and after a filter of over 64 KiB or one that has removed over 10,000 rows.
 The history needs no place in checkpoints for that reason.
 
 ## What was measured

@@ -9,7 +9,8 @@ use tidegate_check::faults::disk::empty_directory;
 use tidegate_check::transport::Method;
 use tidegate_check::wait::wait_until;
 use tidegate_client::proto::{
-    Condition, TextAttributes, UpdateCollectionRequest, Upsert, WriteOperation, WriteRequest,
+    Condition, SetAliasRequest, TextAttributes, UpdateCollectionRequest, Upsert, WriteOperation,
+    WriteRequest,
 };
 use tidegate_client::{Connection, ErrorCode};
 use tidegate_core::command::restore::format_staging_name;
@@ -194,6 +195,42 @@ async fn a_write_is_refused_only_if_a_delete_after_its_read_covers_one_of_its_ro
         delete_row(format!("{name}-1")).await?;
         assert_eq!(write_until_final(&connection, &batch).await??, timestamp);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_is_refused_if_a_filter_has_removed_another_version_of_its_row() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let (client, connection) = (&fixture.clients[0], connect_to_node(&fixture, 0)?);
+    let read_watermark = client.load_rows(0..1).await?.timestamp;
+    let row = json!({"id": "a-0", "vector": vec![1; DIMENSION], "attributes": {"name": "newer"}});
+    client.write(json!({"upserts": [row]})).await?;
+    client
+        .write(json!({"delete_filter": {"name": "newer"}}))
+        .await?;
+    let batch = build_batch("a", 1, read_watermark);
+    let error = write_until_final(&connection, &batch).await?.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition, "{error}");
+    write_until_final(&connection, &build_batch("b", 1, read_watermark)).await??;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_change_of_an_alias_refuses_only_the_writes_that_name_it() -> Result<()> {
+    let fixture = Fixture::start(1).await?;
+    let connection = connect_to_node(&fixture, 0)?;
+    let read_watermark = fixture.clients[0].load_rows(0..1).await?.timestamp;
+    let alias = SetAliasRequest {
+        name: "current".to_owned(),
+        collection: "notes".to_owned(),
+        options: create_options(),
+    };
+    write_until_final(&connection, &alias).await??;
+    write_until_final(&connection, &build_batch("a", 1, read_watermark)).await??;
+    let mut batch = build_batch("b", 1, read_watermark);
+    batch.collection = alias.name;
+    let error = write_until_final(&connection, &batch).await?.unwrap_err();
+    assert_eq!(error.code, ErrorCode::FailedPrecondition, "{error}");
     Ok(())
 }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tidegate_core::command::staged::StagedAction;
 use tidegate_core::command::{ConditionalWrite, Operation, RowChanges};
+use tidegate_core::limits::MAX_IDS_PER_REQUEST;
 use tidegate_core::{Command, RowKey, Timestamp};
 use tidegate_filter::Filter;
-
-use crate::arrival::is_renaming;
+use tidegate_store::StoreWriter;
 
 /// About a million ids of large deletes, or 70,000 deletes of one row.
 const MAX_HISTORY_BYTES: usize = 8 << 20;
@@ -126,10 +126,35 @@ struct StagedCommit {
 pub(crate) struct EntryDeletions {
     deletions: Vec<Arc<Deletion>>,
     commits: Vec<StagedCommit>,
-    has_renaming: bool,
 }
 
 impl EntryDeletions {
+    fn add_total(&mut self, name: &str) {
+        let deletion = Deletion::create_total(hash_collection(name));
+        self.deletions.push(deletion);
+    }
+
+    /// Adds the rows that the filters of the entry, which `writer` has just applied, have removed.
+    /// A filter may match a stored row, but not the version in a late write.
+    pub(crate) fn add_removed_rows(&mut self, writer: &StoreWriter) {
+        let has_filter = self.deletions.iter().any(|other| other.filter.is_some());
+        if !has_filter && self.commits.is_empty() {
+            return;
+        }
+        for (collection, keys) in writer.iter_removed_keys() {
+            let keys = Vec::from_iter(keys.take(MAX_IDS_PER_REQUEST + 1));
+            if keys.len() > MAX_IDS_PER_REQUEST {
+                self.add_total(collection);
+            } else if !keys.is_empty() {
+                self.deletions.push(Arc::new(Deletion {
+                    collection_hash: hash_collection(collection),
+                    keys,
+                    ..Deletion::default()
+                }));
+            }
+        }
+    }
+
     /// `collection` is the name that the command's alias has denoted, or else the one in the command.
     pub(crate) fn add_command(&mut self, command: &Command<'_>, collection: &str) {
         let mut deletion = Deletion::default();
@@ -156,7 +181,16 @@ impl EntryDeletions {
                     StagedAction::Prepare { .. } | StagedAction::Abort => {}
                 }
             }
-            operation => self.has_renaming |= is_renaming(operation),
+            // A name that denotes another collection has lost all of its rows.
+            Operation::SetAlias(name) => self.add_total(name),
+            Operation::DeleteAlias => self.add_total(command.collection),
+            Operation::CommitRestore(commit) | Operation::CommitRestoreWithAliases(commit, _) => {
+                (commit.collections.iter()).for_each(|restored| self.add_total(restored.name));
+                if let Operation::CommitRestoreWithAliases(_, aliases) = &command.operation {
+                    aliases.iter().for_each(|alias| self.add_total(alias.name));
+                }
+            }
+            _ => {}
         }
         // A commit counts its parts, so one without deletes is kept too.
         if !deletion.is_empty() || deletion.write_id.is_some() {
@@ -204,9 +238,6 @@ impl DeletionHistory {
 
     /// Records the successful commands of the entry that ends at `timestamp`.
     pub(crate) fn record_entry(&mut self, entry: EntryDeletions, timestamp: Timestamp) {
-        if entry.has_renaming {
-            self.unknown_through.fill(timestamp);
-        }
         self.timestamp = timestamp;
         for deletion in self.resolve_commits(entry) {
             self.size_bytes += deletion.get_size_bytes();
@@ -240,17 +271,19 @@ impl DeletionHistory {
         deletions
     }
 
-    /// Returns the deletions in `collection` after `watermark`, and then those of `unapplied`.
+    /// Returns the deletions after `watermark`, and then those of `unapplied`, for a write's
+    /// `names`: the one that it has, which may be an alias, and that of its collection.
     pub(super) fn list_deletions(
         &self,
-        collection: &str,
+        names: [&str; 2],
         watermark: Timestamp,
         unapplied: EntryDeletions,
     ) -> Vec<Arc<Deletion>> {
-        let hash = hash_collection(collection);
-        if unapplied.has_renaming || self.unknown_through[hash as usize % BUCKET_COUNT] > watermark
-        {
-            return vec![Deletion::create_total(hash)];
+        let hashes = names.map(hash_collection);
+        let is_unknown =
+            |&hash: &u64| self.unknown_through[hash as usize % BUCKET_COUNT] > watermark;
+        if hashes.iter().any(is_unknown) {
+            return vec![Deletion::create_total(hashes[0])];
         }
         let first_index =
             (self.deletions).partition_point(|&(timestamp, _)| timestamp <= watermark);
@@ -258,7 +291,7 @@ impl DeletionHistory {
         let unapplied = self.resolve_commits(unapplied);
         let deletions = applied.chain(&unapplied);
         deletions
-            .filter(|deletion| deletion.collection_hash == hash && !deletion.is_empty())
+            .filter(|deletion| hashes.contains(&deletion.collection_hash) && !deletion.is_empty())
             .cloned()
             .collect()
     }
@@ -284,7 +317,7 @@ mod tests {
 
     fn is_refused(history: &DeletionHistory, collection: &str, watermark: u64, id: &str) -> bool {
         let unapplied = EntryDeletions::default();
-        let deletions = history.list_deletions(collection, Timestamp(watermark), unapplied);
+        let deletions = history.list_deletions([collection; 2], Timestamp(watermark), unapplied);
         may_delete_rows(&deletions, &[(id, "{}")], Duration::MAX)
     }
 

@@ -117,9 +117,11 @@ struct LogEnd<'a> {
 }
 
 impl LogEnd<'_> {
+    /// `sent_name` is the collection of `command` before its alias was resolved.
     fn check_command(
         &self,
         command: &Command<'_>,
+        sent_name: &str,
         preconditions: &Preconditions,
     ) -> Result<(), Failure> {
         let Context {
@@ -144,7 +146,7 @@ impl LogEnd<'_> {
             let mut upserts = list_upserts(command);
             let staged = preconditions.staged_upserts.iter();
             upserts.extend(staged.map(|(id, attributes)| (&**id, &**attributes)));
-            self.check_deletions(command.collection, &upserts, watermark)?;
+            self.check_deletions([sent_name, command.collection], &upserts, watermark)?;
         }
         Ok(())
     }
@@ -215,17 +217,27 @@ impl LogEnd<'_> {
 
     fn check_deletions(
         &self,
-        collection: &str,
+        names: [&str; 2],
         upserts: &[(&str, &str)],
         watermark: Timestamp,
     ) -> Result<(), Failure> {
+        // The snapshot cannot tell which collection a command behind such a change names.
+        let is_alias_change = |other: &Command<'_>| {
+            matches!(
+                other.operation,
+                Operation::SetAlias(_) | Operation::DeleteAlias
+            ) && other.collection == names[1]
+        };
+        if self.unapplied.iter().any(is_alias_change) {
+            return Err(Failure::create_undecided());
+        }
         let mut unapplied = EntryDeletions::default();
         // A part deletes nothing, and it is applied before its commit is sent.
         for other in (self.unapplied.iter()).filter(|other| !other.is_staged_part()) {
             unapplied.add_command(other, other.collection);
         }
         let history = self.context.deletion_history.lock();
-        let deletions = history.list_deletions(collection, watermark, unapplied);
+        let deletions = history.list_deletions(names, watermark, unapplied);
         drop(history);
         match may_delete_rows(&deletions, upserts, MAX_COMMAND_COST) {
             true => Err(Failure::Logged(Error::deleted_since_read())),
@@ -289,7 +301,10 @@ impl CheckedBatch {
                 .map(|next| decode_trailer(next))
             {
                 None => Ok(()),
-                Some(Some(preconditions)) => end.check_command(&command, &preconditions),
+                Some(Some(preconditions)) => {
+                    let sent_name = Command::decode_collection(bytes).unwrap_or_default();
+                    end.check_command(&command, sent_name, &preconditions)
+                }
                 Some(None) => Err(Failure::Unlogged(Error::unavailable(
                     "the leader cannot decode the preconditions of the write",
                 ))),
@@ -345,9 +360,9 @@ impl crate::ReplicatedLog {
             let snapshot = self.context.store.pin_latest();
             let name = Command::decode_collection(&write).unwrap_or_default();
             let history = self.context.deletion_history.lock();
-            let collection = snapshot.resolve_alias(name);
+            let names = [name, snapshot.resolve_alias(name)];
             (
-                history.list_deletions(collection, watermark, EntryDeletions::default()),
+                history.list_deletions(names, watermark, EntryDeletions::default()),
                 history.get_timestamp().min(snapshot.get_timestamp()),
             )
         };

@@ -93,6 +93,11 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn find_table_writer(&self, id: CollectionId) -> Option<&TableWriter> {
+        let name = &self.catalog.find_by_id(id)?.collection.name;
+        Some(&self.tables[*self.table_keys.get(name)?])
+    }
+
     /// Adds a table without reporting it as a change.
     pub fn insert_table(&mut self, table: TableWriter) {
         self.catalog.insert(create_catalog_entry(&table));

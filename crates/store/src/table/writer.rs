@@ -138,6 +138,14 @@ impl TableWriter {
         })
     }
 
+    /// Returns the key of the expired version in `slot`, unless its row has a live version.
+    pub fn find_removed_key(&self, slot: u32) -> Option<tidegate_core::RowKey> {
+        let id = self.slots.get_row(slot)?.id;
+        let newest = self.find_newest_slot(Tag::from_id(id), id);
+        let is_removed = !newest.is_some_and(|slot| self.is_live(slot));
+        is_removed.then(|| tidegate_core::RowKey::from_id(id))
+    }
+
     #[inline]
     fn is_live(&self, slot: u32) -> bool {
         self.slots.get_shared().get_lifetime(slot).expiry_timestamp == Timestamp::MAX
