@@ -8,7 +8,7 @@ One of the rows was deleted 0.6 s later, and the upsert then committed, in every
 **Cause.** An index node moved the write's position forward by 250 ns for each byte, for the transit to a log node. Its retries kept that position, and a follower moved a position
 that was already late forward by its own waits.
 
-**Fix.** The index node adds nothing, and marks every copy after the first as delayed. The log node [measures the transfer](bulk-write-passes-short-partition.md) of the gRPC stream,
+**Fix.** The index node adds [only a round trip](distant-index-node-refuses-staged-writes.md), and marks every copy after the first as delayed. The log node [measures the transfer](bulk-write-passes-short-partition.md) of the gRPC stream,
 and marks a write as delayed if it was sent over 200 ms before that began.
 
 A staged write that was refused as delayed reported a timeout of its preparation, so an index node retried it until `timeout_ms`. It now keeps its error.

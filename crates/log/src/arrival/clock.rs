@@ -145,6 +145,15 @@ impl ArrivalClock {
         }));
     }
 
+    /// Returns the round trip of the latest anchor. On an idle link, a position that the node sends
+    /// is that much behind when it reaches the leader.
+    pub fn get_round_trip(&self) -> Duration {
+        let anchors = &self.0.lock().anchors;
+        anchors
+            .back()
+            .map_or(Duration::ZERO, |anchor| anchor.round_trip)
+    }
+
     /// Returns the earliest local time of `position`, unless the node has no anchor on its clock.
     pub(super) fn find_local_time_ms(&self, position: LogTime) -> Option<i64> {
         self.0.lock().find_local_time_ms(position)

@@ -297,8 +297,12 @@ impl ClusterView {
         }
         if let Some(clock_id) = answer.position_clock_id {
             let position = LogTime::new(clock_id, answer.position_time_ms);
-            self.arrival_clock
-                .record_position(position, sent_at, read_boot_time());
+            let round_trip = Duration::from_millis(answer.position_round_trip_ms.into());
+            self.arrival_clock.record_position(
+                position,
+                sent_at.saturating_sub(round_trip),
+                read_boot_time(),
+            );
         }
         self.has_shared_backlog
             .store(answer.has_shared_backlog, Ordering::Relaxed);

@@ -96,7 +96,10 @@ impl Node {
                 is_fault_start: true,
                 ..clock.locate_time(time, now)
             })
-            .or_else(|| matches!(self, Self::Index(_)).then(|| clock.locate_time(now, now)))
+            .or_else(|| {
+                matches!(self, Self::Index(_))
+                    .then(|| clock.locate_time(now + clock.get_round_trip(), now))
+            })
             .map(encode_position);
     }
 }

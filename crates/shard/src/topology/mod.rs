@@ -172,6 +172,7 @@ impl Topology {
             undisputed_watermark: disputed_rows.min_watermark.0,
             position_clock_id: position.map(|position| position.clock_id),
             position_time_ms: position.map_or(0, |position| position.time_ms),
+            position_round_trip_ms: log.get_arrival_clock().get_round_trip().as_millis() as u32,
             cluster_id: identity.cluster_id,
             epoch_starts: epoch_starts
                 .iter()
