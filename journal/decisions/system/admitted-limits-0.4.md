@@ -63,7 +63,7 @@ that it reproduced on the release candidate. The proposed fixes come from readin
 | 47 | Timestamps race ahead with one slow clock | A | `changes_between_two_clocks_add_time_only_below_version_4` |
 | 48 | `cluster up` survives a node's death only once founded | A | `founder_that_is_killed_before_the_founding_starts_again` |
 | 49 | No proxy may repeat a `PUT` or `DELETE` without a `request_id` | B | The copy has the bytes of a new request. |
-| 50 | A search "covers" own writes, and scores only 16 of them exactly | C | [Confirmed on shards](../../bugs/older-own-rows-can-be-missed.md). The only complete fix makes the searches of a long session exact scans. |
+| 50 | A search "covers" own writes, and scores only 16 of them exactly | C | [The misses on shards are fixed.](../../bugs/older-own-rows-can-be-missed.md) Older rows have the recall of the index. The only complete fix makes the searches of a long session exact scans. |
 | 51 | `timeout_ms` limits only the wait of a `Dump` | B | [The tools of 0.3.0 rely on it.](../../bugs/dump-timeout-limits-only-the-wait.md) A gRPC deadline ends the stream. |
 | 52 | With one of three members down, a crash of another's machine stops the cluster | B | [Its disk may be an older copy](../../bugs/reboot-with-member-down-stops-majority.md), and both survivors have the same state either way. For a planned reboot, see 102. |
 
@@ -72,7 +72,7 @@ Where the manual of 0.3.0 promised less than the project's goals:
 | # | Limit | Verdict | Test, argument or smallest fix |
 |--:|---|:-:|---|
 | 53 | 200M rows, 1,000 machines, the full load at a p99 of 50 ms, lag and replay at that size | D | |
-| 54 | A replica with wrong rows serves until the comparison, and throughout a dispute | C | [Refuse the reads of the collections that differ](../../bugs/disputed-replica-serves-wrong-row.md), which needs a checksum for each. |
+| 54 | A replica with wrong rows serves until the comparison, and throughout a dispute | C | [A dispute now refuses the collections that differ.](../../bugs/disputed-replica-serves-wrong-row.md) The seconds before the first comparison remain. |
 | 55 | Writes and most errors report no watermark; no recall is stated above `k` = 100 | C | Add the field. Calibrate and test up to 1,000. |
 | 56 | The caller keeps the tokens of overlapping requests; a loss or a restore gives `INVALID_TOKEN` | B | A node knows a session only by the tokens that it gets, and cannot cover a write that no longer exists. |
 
@@ -100,21 +100,21 @@ Own fresh rows are in 50, lost tokens in 1 and 57, and the failure of a minority
 | 72 | A base must be from this cluster and release, and newer than `proceed-without` | C | Save the rows that differ from the base instead of refusing. |
 | 73 | `import -` cannot detect an end between two rows | B | Such a stream is a complete JSON Lines file. |
 | 74 | A killed import's batch overwrites newer rows | A | `fixed/killed_import_overwrites_repeat.py` |
-| 75 | It can still insert rows that are absent again, and overwrite a row that had 8 conflicts | C | `row_keeps_its_condition_after_many_conflicts` covers the overwrite. [The insert remains.](../../bugs/killed-import-restores-deleted-row.md) |
+| 75 | It can still insert rows that are absent again, and overwrite a row that had 8 conflicts | A | `row_keeps_its_condition_after_many_conflicts` and `delayed_batch_inserts_a_deleted_row_only_if_its_import_sends_it_again`, once all nodes are upgraded |
 | 76 | SIGKILL leaves `tidegate-output-*.tmp` | A | `unfinished_export_has_no_file_that_a_kill_could_leave`, except during the final rename and without `O_TMPFILE` |
 | 77 | BM25's statistics include deleted rows (*run*: a score of 0.69 instead of 0.96) | A | `deleted_rows_and_replaced_versions_do_not_count` |
 | 78 | In a hybrid search, rows that only fill a group are chosen by vector and score 0 | A | `the_rows_that_fill_a_group_of_a_hybrid_search_are_ranked_by_both_scores` |
 | 79 | A damaged record that no peer has fails its reads | B | No copy of that content exists. |
-| 80 | It also fails searches of all collections, and can restart the process | C | `a_damaged_vector_fails_only_the_searches_that_could_return_it`, and no process restarts. [Shard snapshots still fail](../../bugs/damaged-row-restarts-sharded-log-node.md) while the row is live. |
+| 80 | It also fails searches of all collections, and can restart the process | C | `a_damaged_vector_fails_only_the_searches_that_could_return_it`, and no process restarts. [Shard snapshots still fail](../../bugs/damaged-vector-blocks-shard-copies.md) while the row is live. |
 | 81 | A damaged record stops a single node for good | A | `a_single_node_refuses_writes_that_need_damaged_rows_and_recovers_after_their_deletion` |
 | 82 | A long row that changed in memory is saved and served unnoticed | A | `a_checkpoint_refuses_a_row_with_records_that_has_changed_in_memory` |
 | 83 | A record that changed on disk with a valid CRC is served until the background pass | C | A stale or misdirected block fails its first read. [Only a collision of the CRC remains](../../bugs/record-with-colliding-crc-is-served.md); verify the content checksum at each read. |
 | 84 | After a reboot, a single node cannot detect an older copy of its directory | B | That copy is the whole state of the node that it once was. |
 | 85 | A purge leaves centroids that can be a quantized copy of a deleted row | C | [Shown on files.](../../bugs/purge-leaves-centroid-of-deleted-row.md) A purge would have to cluster again. |
-| 86 | Concurrent creations can exceed 10,000 collections | C | Check the count when the command applies. |
+| 86 | Concurrent creations can exceed 10,000 collections | A | `concurrent_creations_stop_at_the_limit_of_collections` |
 | 87 | Size limits on aliases, keys, text attributes, `$match`, query text and grouped hits | D | A larger request is refused and changes nothing. |
 | 88 | LangChain's add of over 1 MiB is not atomic, nor is its delete of over 10,000 ids | C | An add of up to 10,000 rows and 31 MiB [is one write](../../bugs/langchain-large-add-not-atomic.md) unless it times out. Larger ones need a transaction over several requests. |
-| 89 | LangChain can undo a concurrent change of `text_attributes` (*run*) | C | [A new logged command fixes it](../../bugs/langchain-overwrites-concurrent-text-attributes.md), and needs cluster version 5. |
+| 89 | LangChain can undo a concurrent change of `text_attributes` (*run*) | A | `test_update_between_the_read_and_the_write_is_kept` |
 | 90 | Outside Node, a refused TypeScript write gives `OUTCOME_UNKNOWN` | B | The runtime may resend a request without telling its caller. |
 | 91 | The container files, the dashboard and S3 have not run on the real software | C | Run them there. No fault is known. |
 
@@ -144,4 +144,4 @@ What the latest fixes leave:
 | 106 | An increment's key must allow all collections of its base; `cluster init` needs every seed | B | The key cannot read what is missing, and a silent seed may have a cluster. |
 | 107 | A hybrid search without `exact` can miss one of many equal vectors that is not among the best 1,000 by text | C | [Score all tied rows](../../bugs/hybrid-double-tie-omits-best-row.md), as `exact` does, at an unbounded cost. |
 | 108 | A node that returns to 0.3.0 keeps the quarantines inside a separate volume | C | [Copy them into the data directory](../../bugs/quarantine-fails-on-separate-volumes.md) below version 4, which can fill its disk. |
-| 109 | The delay of a large write without a `request_id` can go unseen | C | [Allow transit time only while bytes keep arriving.](../../bugs/bulk-write-passes-short-partition.md) |
+| 109 | The delay of a large write without a `request_id` can go unseen | A | [The leader measures the transit.](../../bugs/bulk-write-passes-short-partition.md) `bulk_write_passes_short_partition.py` |
