@@ -68,7 +68,7 @@ mod tests {
     use crate::transport::Request;
     use crate::{LogConfig, Member, ReplicatedLog};
 
-    /// Returns a sole voter that leads.
+    /// Returns a sole voter that leads and is admitted.
     async fn start_log(directory: &Path) -> ReplicatedLog {
         let member = Member {
             replica: 0,
@@ -83,6 +83,7 @@ mod tests {
         let log = ReplicatedLog::start(config, writer).unwrap();
         let deadline = Instant::now() + Duration::from_secs(60);
         log.confirm_commit_timestamp(deadline).await.unwrap();
+        wait_until(|| log.context.get_recovery_cause().is_none()).await;
         log
     }
 

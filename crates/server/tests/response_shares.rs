@@ -35,7 +35,8 @@ async fn unsent_responses_of_one_key_leave_another_key_its_share() {
     let upserts = ids
         .iter()
         .map(|id| json!({"id": id, "vector": [1, 0], "attributes": {"text": "x".repeat(60_000)}}));
-    let write = json!({"upserts": Value::from_iter(upserts), "timeout_ms": 60_000});
+    let mut write = json!({"upserts": Value::from_iter(upserts), "timeout_ms": 60_000});
+    write["request_id"] = uuid::Uuid::now_v7().to_string().into();
     send_request(0, Method::POST, WRITE, write)
         .await
         .expect_success();

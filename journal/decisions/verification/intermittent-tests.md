@@ -37,11 +37,14 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `a_repeat_of_each_command_gets_its_first_result_under_overload` | It required the message of a shed repeat, and got the first copy's. That is right once the overload ends: after the fault's 60 s, or while the peers' reports are 2 s old. The run took 73 s. | The fault outlasts the test, which waits for a shed repeat. Any other result fails it at once. |
 | `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | Once, the source was the leader. By reading, its request can reach a restarted node before any report of the follower, which then counts as down. 145 further runs did not reproduce it. | The leader reaches the node only after that report. |
 | Upgrade tests that use the same archive, without a `/dev/shm` for each test | [Nodes no longer remove flush records](../../bugs/neighbor-removes-flush-record.md), so the archive's second copy was rightly seen as a rollback. CI's isolation hid it. | The fixture removes its nodes' records. |
-| `concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks` | After a stall of 200 ms, a node [rightly refuses](../log/delayed-writes.md) a write without a `request_id` whose row has changed. With eight runs on one core, all failed. | It runs on the simulated clock, with the same faults on three log nodes, and allows no error. On real processes, which include an index node, `every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks` sends at least 100 writes to each node. It allows a refusal only within 200 ms of a reply that took 200 ms. An independent reviewer (a model) rejected a first version that allowed any refusals, and proposed this. Neither test was run on a broken build. |
+| `concurrent_writes_of_one_row_succeed_despite_lag_and_wrong_clocks` | After a stall of 200 ms, a node [rightly refuses](../log/delayed-writes.md) a write without a `request_id` whose row has changed. With eight runs on one core, all failed. | It runs on the simulated clock, with the same faults on three log nodes, and allows no error. On real processes, which include an index node, `every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks` sends at least 100 writes to each node. It allows a refusal only within 200 ms of a reply that took 200 ms. An independent reviewer (a model) rejected a first version that allowed any refusals, and proposed this. [A second review](#the-test-of-a-contended-row) ran it on broken builds. |
 | `stream_answers_each_request_once_and_then_ends` | Its three frames wrote the same rows without a `request_id`, so a stall refused some or ended the stream. With 24 runs on one core, 10 failed. | Each write has a `request_id`. In `waiting_read_does_not_block_its_stream` and `each_write_of_a_frame_has_its_own_result`, which had not failed, each has its own row. |
 | `searches_are_snapshots_while_rows_and_the_layout_change` | It rewrites its rows in a loop, and a write without a `request_id` was refused as delayed. A stalled node cannot tell that it followed the previous one. | The writes have a `request_id`. |
 | The tests of a write that waits for a blocked forwarding connection | If load replaced the leader during the block, the former leader could not commit the delete. | The cluster has two voters, so the blocked follower cannot be elected. |
 | `incomplete_rows_keep_their_download_and_are_completed_without_a_peer` | In 2 of 140 runs the killed receiver had not saved its commit position, and started at timestamp 0. The transfer then rightly reset its store, which ended the subscription that injects the fault. | Each node writes a checkpoint first. It passed 200 of 200 runs. |
+| `reads_and_writes_follow_an_alias`, `reads_return_only_the_listed_attributes` | A write without a `request_id` followed the creation or deletion of its collection, and was refused as delayed. These nodes detect stalls on the test's own thread. | The harness of the contract tests gives each write a `request_id`, as the clients do. `send_unchanged` and the tests of `failure_cases` still send writes without one. |
+| `a_forked_node_sends_its_peers_no_entries_rows_or_checksums` | A node refuses `FetchChecksums` until it is admitted, which can follow its first commit. | The setup waits for the admission. |
+| `branches_of_an_epoch_from_a_fast_clock_have_distinct_numbers` | The setup stopped the leader first. Before they stopped, the other two could commit the first entry of a new term. The forced recovery lacked it, so the returning member stopped as a fork. With 2 s between the stops, 3 of 3 runs failed. | That member stops first, and the others converge. With the same pauses, 3 of 3 runs passed. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |
 
 ## The same patterns elsewhere
@@ -59,6 +62,14 @@ If the receiver had saved its lease before the kill, the next start resumed with
 The test was wrong. It now also takes the phase `transfer` in the status as the start of a download, and passed 32 of 32 runs under the same load. Its limits and assertions are unchanged.
 A first version accepted any phase. A reviewer (a model) showed that it could kill the receiver before it had a lease. With the sum of a receiver's silences removed from the product, the test fails: the logs had the row 122 s after its delete.
 It passes on 0.3.0, which keeps no log for a silent receiver.
+
+## The test of a contended row
+
+A developer (a model) who had not written `every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks` ran it on four broken builds. They moved the positions of writes back by
+the follower's lag, by its clock offset, by 600 ms on index nodes, or by 1 s for 5% of the follower's writes. With the data in memory, each failed in 3 of 3 runs.
+
+On a disk where a write took 215 ms, nearly every reply counted as a stall, and 7 of those 12 runs passed. The test now also requires that each node accepts a write.
+On such a disk it still misses rare refusals.
 
 ## Not fixed
 
@@ -78,5 +89,11 @@ An audit of the installation found no cycle of locks. Heartbeats go unanswered d
 | Test | Failure | What is known |
 |---|---|---|
 | `sharded_cluster_keeps_promises_through_crashes_and_partitions` | With three copies on two cores, the shard map did not settle in one of them. Any run that trains a placement can fail so. | One training took 30 s for each of three collections. It needs about 0.4 s of CPU for each, and got 1.4% of a core at nice 8. A higher priority needs yield points in the training first. |
+
+**A third of a core for each test, beside compilers and a busy disk.** In one run of the suite, six tests with a recorded workload missed a limit, without a violation.
+Five were limits of 90 s, for a purge, a stop, a state transfer and two read-backs. The sixth had over 5% of uncertain rows. No stacks were taken. With two thirds of a core for each test, all passed.
+In the first setting, `shards_miss_rare_outliers.py` also waited over 60 s for its layout.
+
+`searches_are_snapshots_while_rows_and_the_layout_change` got `NOT_READY` once in 130 runs with six or seven copies on each core. An index node had no confirmation for 5 s, for an unknown reason.
 
 **A build directory on tmpfs.** `a_failed_sync_leaves_no_page_in_the_cache` always fails there, because tmpfs evicts nothing. It needs `target/` on a disk.

@@ -211,6 +211,14 @@ async fn every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_cloc
     // The follower learns of the last tick long after the leader applied it.
     sleep(Duration::from_secs(2)).await;
     let writes = try_join_all(fixture.clients.iter().map(write_repeatedly)).await?;
+    // On a slow disk every reply counts as a stall, which alone would allow any refusal.
+    for (index, writes) in writes.iter().enumerate() {
+        ensure!(
+            (writes.iter()).any(|(_, _, reply)| reply.get_error_code().is_none()),
+            "node {index} refused all of its {} writes",
+            writes.len()
+        );
+    }
     let writes = Vec::from_iter(writes.into_iter().flatten());
     let stalls = Vec::from_iter(
         writes

@@ -33,6 +33,9 @@ async fn recover_and_write([intact, emptied, missing]: [&Node; 3], clock_offset_
 async fn start_epoch_under_fast_clock() -> Cluster {
     let cluster = Cluster::start(3, |_| {}).await;
     let nodes = &cluster.nodes;
+    // If node 0 stopped first, node 2 could commit an entry that the recovery lacks, and not rejoin.
+    nodes[2].stop();
+    cluster.wait_until_converged().await;
     nodes.iter().for_each(Node::stop);
     recover_and_write([&nodes[0], &nodes[1], &nodes[2]], 3_600_000, "lost").await;
     nodes[1].stop();

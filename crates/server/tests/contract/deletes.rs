@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use tidegate_core::{ErrorCode, SessionToken};
 use tidegate_proto::{Condition, ConditionalDelete, WriteRequest};
 
+use crate::grpc::create_write_options;
 use crate::harness::*;
 
 /// Starts a node with the rows `0` to `5`, whose attribute `parity` is 0 or 1.
@@ -57,6 +58,7 @@ async fn a_write_and_its_repeat_report_the_deleted_rows() {
             ids: vec!["2".into()],
             filter: r#"{"parity":0}"#.into(),
         }),
+        options: create_write_options(),
         ..WriteRequest::default()
     };
     let response = node.connect_unary().write(request).await.unwrap();
@@ -151,6 +153,7 @@ async fn the_token_of_a_refused_write_covers_the_cause() {
             id: "0".into(),
             commit_timestamp: 1,
         })),
+        options: create_write_options(),
         ..WriteRequest::default()
     };
     let check_refusal = async |request: WriteRequest, expected_code, cause: Value| {

@@ -18,6 +18,14 @@ use tonic_reflection::pb::v1::{
 
 use crate::harness::{TestNode, assert_contains};
 
+/// Returns options with a new `request_id`. Without one, a stall of the node can refuse a write.
+pub fn create_write_options() -> Option<WriteOptions> {
+    Some(WriteOptions {
+        request_id: uuid::Uuid::now_v7().to_string(),
+        ..Default::default()
+    })
+}
+
 pub fn create_write(id: &str, vector: &[f32]) -> WriteRequest {
     WriteRequest {
         collection: "notes".to_owned(),
@@ -26,6 +34,7 @@ pub fn create_write(id: &str, vector: &[f32]) -> WriteRequest {
             vector: vector.to_vec(),
             attributes: r#"{"a": 1}"#.to_owned(),
         }],
+        options: create_write_options(),
         ..Default::default()
     }
 }
@@ -97,7 +106,7 @@ async fn unary_calls_cover_every_basic_operation() {
     let collection = "notes".to_owned();
     let request = DeleteCollectionRequest {
         collection: collection.clone(),
-        options: None,
+        options: create_write_options(),
     };
     let token = client
         .delete_collection(request)
@@ -115,6 +124,7 @@ async fn unary_calls_cover_every_basic_operation() {
         collection: collection.clone(),
         dimension: 3,
         metric: "dot".to_owned(),
+        options: create_write_options(),
         ..Default::default()
     };
     client.create_collection(request).await.unwrap();
@@ -240,12 +250,7 @@ async fn stream_answers_each_request_once_and_then_ends() {
     assert_eq!(frames.message().await.unwrap().unwrap().responses, []);
 
     let create_body = |id: u64| match id % 3 {
-        0 => {
-            let mut write = create_write(&id.to_string(), &[1.0, id as f32]);
-            // Without it, a stall of the node can refuse the write or end the stream.
-            write.options.get_or_insert_default().request_id = uuid::Uuid::now_v7().to_string();
-            Some(write.into_body())
-        }
+        0 => Some(create_write(&id.to_string(), &[1.0, id as f32]).into_body()),
         1 => Some(StatusRequest {}.into_body()),
         _ => None,
     };

@@ -3,11 +3,13 @@
 #[path = "../../../core/tests/support/panic_guard.rs"]
 mod panic_guard;
 
+use std::collections::HashMap;
 use std::net::TcpListener;
 use std::time::Duration;
 
 use reqwest::header::HeaderMap;
 use reqwest::{Certificate, Method, RequestBuilder};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidegate_client::{Connection, ConnectionOptions, open_channel};
@@ -92,6 +94,30 @@ pub fn parse_timestamp(value: &Value) -> u64 {
 pub fn get_ids(rows: &Value) -> Vec<&str> {
     let rows = rows.as_array().unwrap();
     rows.iter().map(|row| row["id"].as_str().unwrap()).collect()
+}
+
+/// Adds a `request_id` to a write of rows, a collection or an alias, unless it has one or `body` is malformed.
+fn add_request_id(method: &Method, path: &mut String, body: &mut String) {
+    let is_write = match *method {
+        Method::POST => path.ends_with("/write"),
+        Method::GET => false,
+        _ => path.starts_with("/v1/collections/") || path.starts_with("/v1/aliases/"),
+    };
+    if !is_write || path.contains("request_id") || body.contains("request_id") {
+        return;
+    }
+    let request_id = uuid::Uuid::now_v7();
+    if method == Method::DELETE {
+        let separator = if path.contains('?') { '&' } else { '?' };
+        path.push_str(&format!("{separator}request_id={request_id}"));
+    } else if body.ends_with('}')
+        && let Ok(fields) = serde_json::from_str::<HashMap<String, IgnoredAny>>(body)
+    {
+        // Appending keeps the spelling and the offset of every other field.
+        let separator = if fields.is_empty() { "" } else { "," };
+        let field = format!(r#"{separator}"request_id":"{request_id}""#);
+        body.insert_str(body.len() - 1, &field);
+    }
 }
 
 /// Returns the default settings for a node on `listener`.
@@ -196,8 +222,16 @@ impl TestNode {
         self.http.request(method, format!("{}{path}", self.url))
     }
 
-    /// Sends `body` without a content type, as many clients do.
+    /// Sends `body`, with a `request_id` if it is a write. A node that has stalled may refuse a write
+    /// without one, because it cannot tell that the write followed the previous one.
     pub async fn send(&self, method: Method, path: &str, body: impl ToString) -> Reply {
+        let (mut path, mut body) = (path.to_owned(), body.to_string());
+        add_request_id(&method, &mut path, &mut body);
+        self.send_unchanged(method, &path, body).await
+    }
+
+    /// Sends `body` without a content type, as many clients do.
+    pub async fn send_unchanged(&self, method: Method, path: &str, body: impl ToString) -> Reply {
         Reply::receive(self.create_request(method, path).body(body.to_string())).await
     }
 

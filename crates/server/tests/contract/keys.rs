@@ -645,6 +645,9 @@ async fn only_an_admin_key_restores_attributes_beyond_the_depth_limit() {
         let framed = retry_call(async || connection.call(write.clone()).await).await;
         assert_eq!(framed.map(drop), expected, "depth {depth}");
         let mut request = tonic::Request::new(write);
+        // A stall of the node could otherwise make it conflict with the framed write.
+        request.get_mut().options.get_or_insert_default().request_id =
+            uuid::Uuid::now_v7().to_string();
         let value = format!("Bearer {}", user.1).parse().unwrap();
         request.metadata_mut().insert("authorization", value);
         let unary = node.connect_unary().write(request).await;

@@ -88,9 +88,7 @@ async fn write_rows(node: &TestNode, seed: u64) -> Value {
         json!({"id": format!("row-{index}"), "vector": [angle.cos(), angle.sin()], "attributes": {"group": index % 50}})
     };
     let upserts: Vec<_> = (0..ROW_COUNT).map(create_row).collect();
-    // Without a `request_id`, a stall can make the write conflict with the previous one.
-    let body = json!({"upserts": upserts, "request_id": uuid::Uuid::now_v7().to_string()});
-    let reply = node.post(WRITE, body).await;
+    let reply = node.post(WRITE, json!({"upserts": upserts})).await;
     reply.expect_success()["token"].take()
 }
 
@@ -663,7 +661,7 @@ async fn a_write_without_request_id_does_not_depend_on_the_clock_of_an_index_nod
         .expect_success();
     let cluster = ShardedCluster::start_with_log_node(log_node, 1, 1).await;
     let reply = cluster.index_nodes[0]
-        .send(
+        .send_unchanged(
             Method::PUT,
             NOTES,
             json!({"dimension": 2, "metric": "cosine"}),

@@ -96,11 +96,14 @@ async fn assert_grpc_merges_tokens(node: &TestNode) {
     for response in [unary.into_inner(), send_frame(node, search).await] {
         assert_own_rows(&response.receipt.unwrap().token, &["a", "b", "c"]);
     }
-    let mut write = create_write("d", &[1.0, 0.0]);
-    let options = write.get_options_mut();
-    (options.token, options.tokens) = (token, tokens);
-    let unary = node.connect_unary().write(write.clone()).await.unwrap();
-    for response in [unary.into_inner(), send_frame(node, write).await] {
+    let [unary_write, framed_write] = [(); 2].map(|()| {
+        let mut write = create_write("d", &[1.0, 0.0]);
+        let options = write.get_options_mut();
+        (options.token, options.tokens) = (token.clone(), tokens.clone());
+        write
+    });
+    let unary = node.connect_unary().write(unary_write).await.unwrap();
+    for response in [unary.into_inner(), send_frame(node, framed_write).await] {
         assert_own_rows(&response.token, &["a", "b", "c", "d"]);
     }
 }

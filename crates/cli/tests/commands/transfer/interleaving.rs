@@ -282,7 +282,10 @@ fn delayed_batch_inserts_a_deleted_row_only_if_its_import_sends_it_again() {
                 if contains_bytes(bytes, &pattern)
                     && hook_count.fetch_add(1, Ordering::SeqCst) < DELETE_COUNT
                 {
-                    let body = r#"{"deletes": ["0"], "timeout_ms": 50000}"#.to_owned();
+                    let body = format!(
+                        r#"{{"deletes": ["0"], "timeout_ms": 50000, "request_id": "{}"}}"#,
+                        uuid::Uuid::now_v7()
+                    );
                     let runtime = tokio::runtime::Runtime::new().unwrap();
                     runtime.block_on(post_json(&url, body));
                 }

@@ -199,14 +199,16 @@ async fn rows_from_each_interface_survive_every_read_export_and_restore() {
         .await
         .unwrap();
     session.upsert("notes", rust_rows).await.unwrap();
-    let request = WriteRequest {
+    let mut request = WriteRequest {
         collection: "notes".to_owned(),
         upserts: grpc_rows,
         ..WriteRequest::default()
     };
+    request.options.get_or_insert_default().request_id = uuid::Uuid::now_v7().to_string();
     let channel = connect_channel(url, &Default::default()).await.unwrap();
     TidegateClient::new(channel).write(request).await.unwrap();
-    let body = format!(r#"{{"upserts":[{}]}}"#, format_objects(&http_rows, ","));
+    let (upserts, request_id) = (format_objects(&http_rows, ","), uuid::Uuid::now_v7());
+    let body = format!(r#"{{"upserts":[{upserts}],"request_id":"{request_id}"}}"#);
     post_json(&format!("{url}/v1/collections/notes/write"), body).await;
     fs::write(
         directory.path().join("input.jsonl"),
