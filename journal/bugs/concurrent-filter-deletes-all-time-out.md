@@ -12,4 +12,4 @@ which occupied the apply thread for 4.5 s.
 
 **Cost.** While a long scan runs, the other costly writes of its collection get one turn for each of its steps.
 
-**Test.** `a_step_of_a_long_scan_waits_for_one_queued_command_of_its_collection`.
+**Test.** `a_step_of_a_long_scan_waits_for_one_queued_command_of_its_collection`. `tests/known_bugs/timing_dependent/concurrent_filter_deletes_all_time_out.py` shows the limit beside 16 busy loops, as an expected failure, in 16 of 20 runs.

@@ -12,4 +12,4 @@ An independent tester of the import fixes (a model) measured a pipe that failed 
 
 **Cost.** A stalled reader keeps its snapshot for 120 s instead of 60. A silent HTTP/2 client keeps its connection for up to 180 s instead of 80.
 
-**Test.** `slow_message_times_out_only_between_two_chunks`. The node's side takes minutes, and is not in CI.
+**Test.** `slow_message_times_out_only_between_two_chunks`. `tests/known_bugs/timing_dependent/slow_link_fails_export.py` shows what remains at 5 KB/s, as an expected failure. Its rows also failed at 8 KB/s, and lasted 165 s at 15 KB/s.
