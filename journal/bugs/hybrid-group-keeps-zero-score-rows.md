@@ -8,6 +8,9 @@ Found by an independent tester of the clients (a model). A group had two further
 
 **Fix.** Such a row is left out if its group has a row with a positive score, and the other ranking may have omitted rows. It can still start a group, or come back in a later round.
 
+An independent tester of that fix (a model) found that a search grouped by an array then returned 1 of 5 groups. The rows with several values had been left out before the test
+of whether such rows merge groups. That test now comes first, which `fixed/weighted_hybrid_loses_array_groups.py` covers.
+
 **Cost.** A grouped search with `weight` 0 or 1 can need a further round.
 
 **Test.** `tests/known_bugs/fixed/hybrid_group_keeps_zero_score_rows.py`.

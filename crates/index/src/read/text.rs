@@ -1,6 +1,5 @@
 //! Ranks rows by BM25, alone or fused with their similarity to a vector.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use tidegate_core::limits::MAX_K;
@@ -85,24 +84,6 @@ impl SearchQuery<'_> {
             }),
         }
     }
-}
-
-/// Removes the `hits` that only a ranking of weight 0 has, if their group has a row with a positive
-/// score. The other ranking may have omitted better rows of that group, which a later round finds.
-fn remove_unscored_members(query: &SearchQuery<'_>, table: TableView<'_>, hits: &mut Ranking) {
-    let scored_count = hits.partition_point(|hit| get_score(hit) > 0.0);
-    // A shorter ranking has omitted no row.
-    let may_omit_rows = (hybrid::count_fused_hits(query.k)..hits.len()).contains(&scored_count);
-    let Some(grouping) = query.grouping.filter(|_| may_omit_rows) else {
-        return;
-    };
-    let iter_keys = |hit: &Ranked<Slot, Slot>| {
-        let row = table.get_row(hit.item).expect("a hit is visible");
-        let values = row.attributes.list_group_values(grouping.attribute);
-        values.into_iter().map(|value| value.key)
-    };
-    let keys: HashSet<_> = hits[..scored_count].iter().flat_map(iter_keys).collect();
-    hits.retain(|hit| get_score(hit) > 0.0 || !iter_keys(hit).any(|key| keys.contains(&key)));
 }
 
 impl ReadView {
@@ -212,8 +193,7 @@ impl ReadView {
                 weight,
             ))
         };
-        let mut hits = fuse_hits(query, vector_hits, text_hits, tied_score)?;
-        remove_unscored_members(query, table, &mut hits);
+        let hits = fuse_hits(query, vector_hits, text_hits, tied_score)?;
         // The rows that fill a group are in neither ranking. Each round fuses rankings of its own,
         // and scales their scores into a range below those of the earlier rounds.
         let min_score = (hits.iter().map(get_score)).rfind(|&score| score > 0.0);
@@ -347,7 +327,7 @@ impl ReadView {
 }
 
 /// Returns the BM25 score or the fused score of `hit`.
-fn get_score(hit: &Ranked<Slot, Slot>) -> f32 {
+pub(super) fn get_score(hit: &Ranked<Slot, Slot>) -> f32 {
     ScoreScale::Similarity.to_score(hit.rank.get_distance())
 }
 
