@@ -9,9 +9,12 @@ A lead of an independent tester (a model), who saw searches blocked for 56 s. A 
 **Fix.** Every accepting node verifies the rows of an update or a `delete_if` first. In a cluster, damage starts the repair and gives `UNAVAILABLE`, so clients try another replica.
 A step of a staged write still waits for a repair, but fails with `FAILED_PRECONDITION` if the peers that answer have no intact copy.
 
+An independent tester of this fix (a model) found two regressions, which are fixed. The check preceded the replay of a start, and so refused the update of a row that had been overwritten.
+It also refused an update that replaces the lost strings, and a filter that the short attributes decide.
+
 **Limit.** The log still waits if the last intact copy is lost between that check and the apply.
 
 **Cost.** The accepting node of a cluster reads an updated row with records twice: inline if it is cached, and otherwise on another thread, which adds one disk read to the latency. That was not measured.
 A single node no longer changes threads for a cached row.
 
-**Test.** `tests/known_bugs/fixed/write_of_row_damaged_on_all_replicas.py`.
+**Test.** `write_of_row_damaged_on_all_replicas.py`, `starting_node_refuses_overwritten_row.py` and `write_needs_no_lost_string.py` in `tests/known_bugs/fixed`.

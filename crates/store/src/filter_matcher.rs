@@ -14,7 +14,7 @@ use tidegate_filter::{Condition, Expression, Filter, Scalar, Scope};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Row;
-use crate::disk::{DamagedRow, try_background_read};
+use crate::disk::{DamagedRow, try_optional_read};
 
 /// The cost of reading long attributes from a disk, together with those of other rows.
 const RECORD_READ_COST: Duration = Duration::from_micros(5);
@@ -87,7 +87,7 @@ impl FilterMatcher {
     fn test_long_strings(&self, row: Row<'_>, test: impl FnOnce(&str) -> bool) -> bool {
         // Result files hold these keys, so the hash must not change.
         let key = xxh3_64_with_seed(row.id.as_bytes(), row.commit_timestamp.0);
-        let stored = try_background_read(|| row.attributes.read());
+        let stored = try_optional_read(|| row.attributes.read());
         let is_match = match (stored, self.first_matches.get()) {
             (Ok(attributes), None) => test(&attributes),
             (Ok(attributes), Some(_)) if !row.has_placeholder_string() => test(&attributes),

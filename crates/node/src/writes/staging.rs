@@ -121,11 +121,17 @@ impl LogNode {
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<()> {
-        if get_mapped_bytes() == 0 {
+        if get_mapped_bytes() == 0 || self.is_repeat(write) {
             return Ok(());
         }
+        let create_error =
+            |cause| Error::unavailable(format!("the write was not applied: {cause}"));
+        // This also waits for the replay of a start, which can replace a damaged version.
+        let has_other_voter = timeout_at(write.deadline.into(), self.replica.log.has_other_voter())
+            .await
+            .map_err(|_| create_error("the node was starting for its whole timeout_ms"))?;
         let snapshot = self.replica.store.pin_latest();
-        if snapshot.has_cached_intact_rows(collection, changes) || self.is_repeat(write) {
+        if snapshot.has_cached_intact_rows(collection, changes) {
             return Ok(());
         }
         let encoded = write.command.clone();
@@ -137,17 +143,13 @@ impl LogNode {
             }) => snapshot.verify_changed_rows(collection, &changes),
             _ => Ok(()),
         };
-        let create_error =
-            |cause| Error::unavailable(format!("the write was not applied: {cause}"));
         let verification = async {
             match tokio::task::spawn_blocking(verify_rows).await {
                 Ok(Ok(())) => Ok(()),
-                Ok(Err(DamagedRow)) if self.replica.log.has_other_voter().await => {
-                    Err(create_error(
-                        "one of its rows is damaged on this node; retry it, and if that keeps \
+                Ok(Err(DamagedRow)) if has_other_voter => Err(create_error(
+                    "one of its rows is damaged on this node; retry it, and if that keeps \
                          failing, delete or overwrite the row that the node's log names",
-                    ))
-                }
+                )),
                 Ok(Err(damage)) => Err(damage.to_sole_member_error()),
                 Err(_) => Err(create_error("the node is stopping")),
             }

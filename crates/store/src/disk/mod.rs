@@ -40,4 +40,5 @@ pub(crate) use stored_bytes::{StoredBytes, compute_checksum};
 pub use substitution::{DamageHandling, set_damage_handling, try_background_read};
 pub(crate) use substitution::{
     PLACEHOLDER_BYTE, create_substitute, get_damage_handling, get_substitute_count,
+    try_optional_read,
 };

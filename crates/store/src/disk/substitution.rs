@@ -44,6 +44,13 @@ pub(crate) fn create_substitute(size_bytes: usize) -> Vec<u8> {
     vec![PLACEHOLDER_BYTE; size_bytes]
 }
 
+/// Like [`try_background_read`], for a caller that discards a substitute and can do without the field.
+/// A failure therefore does not fail an enclosing call.
+pub(crate) fn try_optional_read<T>(read: impl FnOnce() -> T) -> Result<T, DamagedRow> {
+    let count = get_substitute_count();
+    try_background_read(read).inspect_err(|_| SUBSTITUTE_COUNT.set(count))
+}
+
 /// Runs `read`, which serves no request, and fails if it needs a damaged field that no peer has.
 #[inline]
 pub fn try_background_read<T>(read: impl FnOnce() -> T) -> Result<T, DamagedRow> {

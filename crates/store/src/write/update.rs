@@ -8,12 +8,13 @@ use tidegate_core::command::{AttributeUpdate, Upsert};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::validation::{quote, validate_range};
 use tidegate_core::{ClusterVersion, CollectionId, Error, ErrorCode, Result};
+use tidegate_filter::elision::restore_long_strings;
 use tidegate_filter::json::JsonText;
 
 use super::WriteFilters;
 use crate::Row;
 use crate::damage::restore_from_peers;
-use crate::disk::{DamagedRow, try_background_read};
+use crate::disk::{DamagedRow, try_optional_read};
 use crate::table::{StagedSlot, TableWriter};
 
 /// Returns the attributes of `row` after `update`, which is refused if the write deletes the row.
@@ -39,7 +40,7 @@ pub(super) fn compute_attributes(
         return Err(create_error("delete_filter deletes"));
     }
     let merge = |stored: &str| merge_attributes(stored, update.attributes, filters.version);
-    let attributes = match try_background_read(|| row.attributes.read()) {
+    let attributes = match try_optional_read(|| row.attributes.read()) {
         Ok(stored) => merge(&stored),
         // The peers have applied the update, and kept only the long strings that it does not replace.
         Err(DamagedRow) => merge(row.attributes.get_elided())
@@ -59,6 +60,13 @@ pub(super) fn compute_attributes(
         MAX_ATTRIBUTES_BYTES,
     )?;
     Ok(attributes)
+}
+
+/// Returns whether `row` keeps one of its long strings after `update`.
+pub(super) fn keeps_long_string(row: Row<'_>, update: &AttributeUpdate<'_>) -> bool {
+    let elided = row.attributes.get_elided();
+    merge_attributes(elided, update.attributes, ClusterVersion::CURRENT)
+        .is_some_and(|merged| restore_long_strings(&merged, "").is_none())
 }
 
 /// Stages a version of the live row `id` that has its vector and `attributes`.
