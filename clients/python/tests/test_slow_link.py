@@ -200,7 +200,7 @@ def test_large_write_blocks_no_other_request(network: Network) -> None:
         large_write.result()
 
 
-def test_write_does_not_overtake_an_abandoned_large_write(network: Network) -> None:
+def test_write_arrives_after_an_abandoned_large_write(network: Network) -> None:
     [node] = start_nodes(network, 7, URLS[:1])
     is_started, is_released = block_large_write(node)
     with connect_client(1) as client:
@@ -226,3 +226,26 @@ def test_large_write_fails_over_from_a_leader_that_answers_pings(network: Networ
         finally:
             is_released.set()
     assert any(write.upserts for write in follower.writes)
+
+
+def test_large_write_arrives_after_an_abandoned_small_write(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    is_started, is_released = threading.Event(), threading.Event()
+
+    def block_delete(request: messages.Request, _: messages.Response) -> None:
+        if request.write.deletes:
+            is_started.set()
+            assert is_released.wait(60)
+
+    with connect_client(1) as client:
+        session, node.on_request = client.create_session(), block_delete
+        try:
+            while not is_started.is_set():
+                with pytest.raises(TidegateError):
+                    session.delete("notes", ["0"], timeout_ms=200)
+            with pytest.raises(TidegateError):
+                upsert_large_rows(session, 1000)
+            assert node.writes[-1].deletes
+        finally:
+            is_released.set()
+        upsert_large_rows(session, 60_000)

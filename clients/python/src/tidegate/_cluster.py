@@ -161,15 +161,16 @@ class Cluster:
         """Select the connection to `member` for a write whose frame has `byte_count` bytes.
 
         A large write would block the reads and pings behind it, so it uses a second connection.
-        Other writes follow it there once its caller has given up, or it could undo them.
+        A write arrives after an abandoned one only on that one's connection, so it follows it. The
+        node may still apply the two in either order.
         """
         connection = member.connection
-        is_large = byte_count >= _MIN_LARGE_WRITE_BYTES
-        if is_large:
+        needs_bulk = byte_count >= _MIN_LARGE_WRITE_BYTES and not connection.has_abandoned_write()
+        if needs_bulk:
             with self._lock:
                 connection.open_bulk_connection(self._create_connection)
         bulk = connection.bulk_connection
-        if bulk is None or not (is_large or bulk.has_abandoned_write()):
+        if bulk is None or not (needs_bulk or bulk.has_abandoned_write()):
             return connection
         state, bulk_state = connection.state, bulk.state
         return connection if state and bulk_state and state.node_id != bulk_state.node_id else bulk

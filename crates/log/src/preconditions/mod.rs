@@ -140,7 +140,7 @@ impl LogEnd<'_> {
             self.check_collection_count(command)?;
         }
         if let Some(expected) = &preconditions.text_attributes {
-            self.check_text_attributes(command.collection, expected)?;
+            self.check_text_attributes([sent_name, command.collection], expected)?;
         }
         if let Some(watermark) = preconditions.read_watermark {
             let mut upserts = list_upserts(command);
@@ -191,19 +191,30 @@ impl LogEnd<'_> {
         ))))
     }
 
-    fn check_text_attributes(&self, collection: &str, expected: &[String]) -> Result<(), Failure> {
-        let may_change_names = |other: &Command<'_>| match other.operation {
-            Operation::CreateCollection(_)
-            | Operation::CreateTextCollection(..)
-            | Operation::SetTextAttributes(_)
-            | Operation::DropCollection => other.collection == collection,
-            _ => is_renaming(&other.operation),
+    fn check_text_attributes(
+        &self,
+        [sent_name, collection]: [&str; 2],
+        expected: &[String],
+    ) -> Result<(), Failure> {
+        let table = self.snapshot.find_table(collection);
+        let may_change_names = |other: &Command<'_>| {
+            let is_same_collection = other.collection == collection;
+            match other.operation {
+                Operation::CreateCollection(_) | Operation::CreateTextCollection(..) => {
+                    is_same_collection && table.is_none()
+                }
+                Operation::SetTextAttributes(_)
+                | Operation::DropCollection
+                | Operation::DeleteAlias => is_same_collection,
+                Operation::SetAlias(name) => is_same_collection || name == sent_name,
+                _ => is_renaming(&other.operation),
+            }
         };
         if self.unapplied.iter().any(may_change_names) {
             return Err(Failure::create_undecided());
         }
         // Without the collection, the command itself fails.
-        let Some(table) = self.snapshot.find_table(collection) else {
+        let Some(table) = table else {
             return Ok(());
         };
         let actual = &table.get_collection().text_attributes;

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use tidegate_core::ErrorCode;
+use tidegate_core::command::Operation;
 use tidegate_log::Preconditions;
 
 use crate::harness::*;
@@ -34,4 +35,20 @@ async fn a_queued_delete_refuses_only_the_writes_of_its_row() {
     assert!(timestamps.is_sorted_by(|left, right| left < right));
     let has_rows = ["a", "b", "c", "d"].map(|id| node.has_row(id));
     assert_eq!(has_rows, [false, true, true, true]);
+}
+
+#[tokio::test]
+async fn a_repeated_creation_does_not_delay_an_update_of_text_attributes() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let (log, deadline) = (cluster.nodes[0].get_log(), Instant::now() + TIMEOUT);
+    let preconditions = Preconditions {
+        text_attributes: Some(Vec::new()),
+        ..Preconditions::default()
+    };
+    let update = encode_command(Operation::SetTextAttributes(vec!["title".to_owned()]));
+    let (creation, update) = tokio::join!(
+        log.submit(encode_create_collection(), deadline),
+        log.submit_checked_write(update, None, Some(&preconditions), deadline),
+    );
+    assert!(creation.unwrap().timestamp < update.unwrap().timestamp);
 }
