@@ -9,12 +9,12 @@ A lead of an independent tester (a model), who saw searches blocked for 56 s. A 
 **Fix.** Every accepting node verifies the rows of an update or a `delete_if` first. In a cluster, damage starts the repair and gives `UNAVAILABLE`, so clients try another replica.
 A step of a staged write still waits for a repair, but fails with `FAILED_PRECONDITION` if the peers that answer have no intact copy.
 
-An independent tester of this fix (a model) found two regressions, which are fixed. The check preceded the replay of a start, and so refused the update of a row that had been overwritten.
-It also refused an update that replaces the lost strings, and a filter that the short attributes decide.
+An independent tester of this fix (a model) found three regressions, which are fixed. The check preceded the replay of a start, and so refused the update of a row that had been overwritten.
+It also refused an update that replaces the lost strings, and a filter that the short attributes decide. And it read uncached rows one at a time.
 
 **Limit.** The log still waits if the last intact copy is lost between that check and the apply.
 
 **Cost.** The accepting node of a cluster reads an updated row with records twice: inline if it is cached, and otherwise on another thread, which adds one disk read to the latency. That was not measured.
 A single node no longer changes threads for a cached row.
 
-**Test.** `write_of_row_damaged_on_all_replicas.py`, `starting_node_refuses_overwritten_row.py` and `write_needs_no_lost_string.py` in `tests/known_bugs/fixed`.
+**Test.** `write_of_row_damaged_on_all_replicas.py`, `starting_node_refuses_overwritten_row.py` and `write_needs_no_lost_string.py` in `tests/known_bugs/fixed`. The overlap of the reads has no test in CI. On a file system with 2 ms for each read, a `delete_if` of 1,000 uncached rows exceeded its timeout of 1 s before, and now takes 0.05 s.

@@ -73,6 +73,12 @@ impl Snapshot {
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Result<(), DamagedRow> {
+        // The reads then overlap, and the apply finds their pages in the cache.
+        if let Some(table) = self.find_table(collection) {
+            visit_read_fields(table, changes, FieldSelection::All, |bytes| {
+                bytes.start_caching()
+            });
+        }
         run_disk_read(|| self.read_changed_rows(collection, changes, FieldSelection::Required))
             .map(drop)
     }
