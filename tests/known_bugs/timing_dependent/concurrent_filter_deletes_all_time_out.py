@@ -36,6 +36,13 @@ def find_bug() -> str | None:
             write = {"upserts": upserts, "timeout_ms": 50_000}
             node.retry_request("POST", "/v1/collections/notes/write", write, RETRIED_STATUSES)
 
+        # Until the indexes have caught up, even one delete can get OVERLOADED.
+        search = {"vector": [1] * 8, "k": 1, "consistency": "strong", "timeout_ms": 50_000}
+        for replica in cluster.nodes:
+            path = "/v1/collections/notes/search"
+            replica.retry_request("POST", path, {**search, "on_lag": "wait"}, RETRIED_STATUSES)
+        node.write_rows("notes", {"delete_filter": {"kind": {"$match": "absent"}}})
+
         def send_delete(index: int) -> int:
             barrier.wait()
             return cluster.nodes[index % 3].call("notes", "write", DELETE)[0]
