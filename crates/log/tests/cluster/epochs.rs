@@ -168,34 +168,19 @@ async fn an_operator_chooses_between_branches_that_have_no_leader() {
     }
 }
 
-/// Returns a cluster with the indexes of its leader without a quorum, a rebooted follower that names
-/// that leader, and a stopped node.
-async fn start_with_quorumless_leader() -> (Cluster, Vec<usize>) {
-    // On a busy machine, the leader can resign just before its peers stop. It then sends no heartbeat.
-    const MAX_SETUP_COUNT: usize = 4;
-    for _ in 0..MAX_SETUP_COUNT {
-        let cluster = Cluster::start(3, |_| {}).await;
-        let order = cluster.order_by_leadership().await;
-        let [leader, follower, missing] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
-        missing.stop();
-        follower.stop();
-        follower.erase_flush_record();
-        wait_until("no leader", || leader.get_log().get_leader().is_none()).await;
-        // The leader has no successor to resign to once it has not heard from the follower.
-        tokio::time::sleep(OBSERVATION_PERIOD).await;
-        follower.start();
-        let heartbeat = wait_until("a heartbeat", || follower.get_log().get_leader().is_some());
-        if tokio::time::timeout(TIMEOUT / 4, heartbeat).await.is_ok() {
-            return (cluster, order);
-        }
-    }
-    panic!("the follower got no heartbeat in {MAX_SETUP_COUNT} clusters");
-}
-
 #[tokio::test]
 async fn a_leader_without_a_quorum_does_not_prevent_a_forced_recovery() {
-    let (cluster, order) = start_with_quorumless_leader().await;
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
     let [leader, follower, missing] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
+    missing.stop();
+    follower.stop();
+    follower.erase_flush_record();
+    wait_until("no leader", || leader.get_log().get_leader().is_none()).await;
+    // The leader has no successor to resign to once it has not heard from the follower.
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    follower.start();
+    wait_until("a heartbeat", || follower.get_log().get_leader().is_some()).await;
     let replicas = [missing.config.member.replica].into();
     follower.get_log().proceed_without(replicas).await.unwrap();
     leader.upsert("a").await;
