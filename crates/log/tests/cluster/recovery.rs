@@ -250,8 +250,6 @@ async fn an_empty_disk_rejoins_through_the_leader_while_another_member_is_down()
 
 #[tokio::test]
 async fn state_transfer_comes_from_a_follower_resumes_and_keeps_deletes() {
-    /// The age of a peer's last report from which the log counts it as down.
-    const MAX_LIVE_REPORT_AGE: Duration = Duration::from_secs(2);
     let mut cluster = Cluster::start(3, limit_retention).await;
     let order = cluster.order_by_leadership().await;
     cluster.nodes[order[2]].config.transfer_bytes_per_second = 100 << 10;
@@ -262,56 +260,27 @@ async fn state_transfer_comes_from_a_follower_resumes_and_keeps_deletes() {
     leader.commit(encode_write(&["kept"], &["deleted"])).await;
     write_past_retention(&cluster, leader).await;
 
-    let download_directory = laggard.config.directory.join("download");
-    let get_applied_timestamp = || laggard.get_running().unwrap().store.get_applied_timestamp();
-    let deadline = Instant::now() + TIMEOUT;
-    let status = loop {
-        let leader_index = cluster.order_by_leadership().await[0];
-        let leader = &cluster.nodes[leader_index];
-        let follower_replica = (order[0] + order[1] - leader_index) as u32;
-        // The leader's request to catch up must not overtake the first report of the other follower.
-        leader.block_peers([order[2]]);
-        laggard.start();
-        let mut reported_at = None;
-        wait_until("a report of the follower", || {
-            let (now, reports) = (Instant::now(), laggard.get_log().get_peer_reports());
-            reported_at = (reports.into_iter())
-                .find(|report| report.is_voter && report.member.replica == follower_replica)
-                .map(|report| now - report.age);
-            reported_at.is_some()
-        })
-        .await;
-        let start_timestamp = get_applied_timestamp();
-        leader.block_peers([]);
-        let mut status = laggard.get_log().get_status();
-        wait_until("a download", || {
-            status = laggard.get_log().get_status();
-            status.transfer.is_some()
-        })
-        .await;
-        // The commit of the laggard's last entries fails its first attempt, and the second one uses
-        // the leader. Each attempt writes a checkpoint, so a later start has no such entries.
-        let has_base_moved = get_applied_timestamp() != start_timestamp;
-        // A stall of the machine can change the leader, or make the follower count as down.
-        let may_use_leader = status.leader != Some(leader_index as u32)
-            || reported_at.unwrap().elapsed() >= MAX_LIVE_REPORT_AGE;
-        let is_leader_used =
-            status.transfer.as_ref().map(|transfer| transfer.source) == status.leader;
-        laggard.stop();
-        if !(has_base_moved || (may_use_leader && is_leader_used)) {
-            break status;
-        }
-        assert!(
-            Instant::now() < deadline,
-            "no start had a stable base and leader: {status:?}"
-        );
-        if download_directory.exists() {
-            fs::remove_dir_all(&download_directory).unwrap();
-        }
+    // The leader's request to catch up must not overtake the first report of the other follower.
+    leader.block_peers([order[2]]);
+    laggard.start();
+    let has_report = || {
+        let mut reports = laggard.get_log().get_peer_reports().into_iter();
+        reports.any(|report| report.is_voter && report.member.replica as usize == order[1])
     };
+    wait_until("a report of the follower", has_report).await;
+    leader.block_peers([]);
+    let get_progress = || laggard.get_log().get_status().transfer;
+    wait_until("a download", || get_progress().is_some()).await;
+    let status = laggard.get_log().get_status();
     assert_ne!(Some(status.transfer.unwrap().source), status.leader);
     assert!(!status.is_voter);
-    assert!(fs::read_dir(download_directory).unwrap().count() > 0);
+    laggard.stop();
+    assert!(
+        fs::read_dir(laggard.config.directory.join("download"))
+            .unwrap()
+            .count()
+            > 0
+    );
 
     let laggard = &mut cluster.nodes[order[2]];
     laggard.config.transfer_bytes_per_second = LogConfig::DEFAULT_TRANSFER_BYTES_PER_SECOND;
