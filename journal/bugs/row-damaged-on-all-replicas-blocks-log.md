@@ -7,10 +7,11 @@ A lead of an independent tester (a model), who saw searches blocked for 56 s. A 
 **Cause.** Only a sole voter refused a write that needs a damaged row. In a cluster it entered the log, and each apply thread waited for a peer's copy.
 
 **Fix.** Every accepting node verifies the rows of an update or a `delete_if` first. In a cluster, damage starts the repair and gives `UNAVAILABLE`, so clients try another replica.
-A step of a staged write still waits for a repair, but fails with `FAILED_PRECONDITION` if the peers that answer have no intact copy.
+A step of a staged write still waits for a repair, but fails with `UNAVAILABLE` if the peers that answer have no intact copy.
 
-An independent tester of this fix (a model) found three regressions, which are fixed. The check preceded the replay of a start, and so refused the update of a row that had been overwritten.
+An independent tester of this fix (a model) found four regressions, which are fixed. The check preceded the replay of a start, and so refused the update of a row that had been overwritten.
 It also refused an update that replaces the lost strings, and a filter that the short attributes decide. And it read uncached rows one at a time.
+A step's refusal was at first final, even if intact peers had only overwritten the row.
 
 **Limit.** The log still waits if the last intact copy is lost between that check and the apply.
 

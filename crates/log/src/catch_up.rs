@@ -131,6 +131,8 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
         let Some(source) = choose_source(context, leader, preferred) else {
             continue;
         };
+        let previous_attempts = context.source_attempts.lock().clone();
+        let start_timestamp = context.store.get_applied_timestamp();
         // Counted in advance, because a damaged checkpoint restarts Raft, and this task with it.
         // A download counts once, however often it is resumed.
         context
@@ -146,6 +148,10 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
             discard_download(context, &mut receiver).await;
             continue;
         };
+        if context.store.get_applied_timestamp() > start_timestamp {
+            // The commit of this node's own last entries fails a transfer from an intact source.
+            *context.source_attempts.lock() = previous_attempts;
+        }
         let source = format_node_id(source.replica);
         tracing::warn!(%error, source, "cannot catch up from a peer");
         // Only a later request shows that it is not this node that is cut off.

@@ -73,6 +73,13 @@ On such a disk it still misses rare refusals.
 
 ## Not fixed
 
+Two tests of the log can fail if the process or its disk stalls for seconds. Repeating their setup would hide that, and was rejected.
+
+| Test | Cause |
+|---|---|
+| `a_leader_without_a_quorum_does_not_prevent_a_forced_recovery`, in 2 of 100 runs with such pauses | The leader counts as slow, resigns to a peer that is stopping, and sends no more heartbeats. |
+| `state_transfer_comes_from_a_follower_resumes_and_keeps_deletes` | The follower's disk stalls (1 of 240 runs with delays of `fsync`), its report becomes older than 2 s, or it becomes the leader. A fourth cause is [fixed](../../bugs/moved-base-counts-against-source.md). |
+
 These runs of `faults_quick` broke no promise, but missed a limit of 90 s while they made progress. The tests were not changed.
 
 **A disk that other programs saturate.** An `fsync` of one byte took 0.24 to 0.55 s. A purge still needs about 80 flushes in sequence, and the lease of a killed receiver can add 30 s.

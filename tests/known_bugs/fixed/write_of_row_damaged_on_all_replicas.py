@@ -22,7 +22,10 @@ def find_bug() -> str | None:
         for replica in cluster.nodes:
             damage_records(replica, [b"note 700."])
         for name, write in WRITES.items():
-            print(name, node.call("notes", "write", {**write, "timeout_ms": 10000}))
+            status, response = node.call("notes", "write", {**write, "timeout_ms": 10000})
+            # The leader gets the same answers from intact peers that have overwritten the row.
+            if status == 409:
+                return f"{name} got the final refusal {response}"
             if not wait_until(lambda: delete_note(node, "1")):
                 return f"no write has committed after {name}"
         assert wait_until(lambda: delete_note(node, "700"))

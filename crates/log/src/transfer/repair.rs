@@ -16,6 +16,7 @@ use crate::config::Member;
 use crate::context::Context;
 use crate::raft_types::StoredMembership;
 use crate::seeds::read_newest_membership;
+use crate::state_machine::get_checkpoint_state;
 use crate::transport::Peer;
 use crate::view::ClusterView;
 use crate::wal::{Wal, WeakWal};
@@ -92,8 +93,17 @@ async fn fetch_version(
     id: &str,
     timestamp: Timestamp,
 ) -> io::Result<VersionContent> {
-    let peers = membership.nodes().map(|(_, member)| member.clone());
-    let peers = Vec::from_iter(peers.filter(|member| member.replica != context.get_replica()));
+    let mut peers = Vec::from_iter(membership.nodes().map(|(_, member)| member.clone()));
+    let is_replaying = context.view.borrow().membership.nodes().next().is_none();
+    if is_replaying && is_only_voter(context, membership) {
+        // A node that was removed since the checkpoint can still have the row.
+        let former = get_checkpoint_state(&context.store)?.membership;
+        let removed = former
+            .nodes()
+            .filter(|(replica, _)| membership.get_node(replica).is_none());
+        peers.extend(removed.map(|(_, member)| member.clone()));
+    }
+    peers.retain(|member| member.replica != context.get_replica());
     let result = fetch_from_peers(context, &peers, version, id, timestamp).await;
     // A learner may need this very row before it can answer, so nothing waits for one.
     result.map_err(|error| match is_only_voter(context, membership) {

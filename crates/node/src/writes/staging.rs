@@ -146,10 +146,7 @@ impl LogNode {
         let verification = async {
             match tokio::task::spawn_blocking(verify_rows).await {
                 Ok(Ok(())) => Ok(()),
-                Ok(Err(DamagedRow)) if has_other_voter => Err(create_error(
-                    "one of its rows is damaged on this node; retry it, and if that keeps \
-                         failing, delete or overwrite the row that the node's log names",
-                )),
+                Ok(Err(damage)) if has_other_voter => Err(damage.to_replica_error()),
                 Ok(Err(damage)) => Err(damage.to_sole_member_error()),
                 Err(_) => Err(create_error("the node is stopping")),
             }
@@ -276,6 +273,7 @@ impl LogNode {
         }
         let preparation = preparation.map_err(|error| match error.code {
             _ if error.is_overtaken_write() => error,
+            _ if error.message == DamagedRow.to_replica_error().message => error,
             // Only the commit changes rows, and it has not been sent.
             ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(
                 "the write was not applied: its preparation exceeded timeout_ms or lost the leader",

@@ -14,6 +14,14 @@ use super::read_ahead;
 pub struct DamagedRow;
 
 impl DamagedRow {
+    /// Returns the error of a write in a cluster. A repair or a later write can end its cause.
+    pub fn to_replica_error(self) -> Error {
+        Error::unavailable(
+            "the write was not applied: one of its rows is damaged on a node; retry it, and if that \
+             keeps failing, delete or overwrite the row that the node's log names",
+        )
+    }
+
     /// Returns the error of a request for a row that no peer can repair.
     pub fn to_sole_member_error(self) -> Error {
         let message = "a row is damaged, and no peer has an intact copy; delete or overwrite the row \

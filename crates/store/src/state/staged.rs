@@ -146,7 +146,10 @@ impl State {
                         Ok(progress) => progress,
                         Err(damage) => {
                             self.release_slots(write);
-                            return Err(damage.to_sole_member_error());
+                            return Err(match self.is_sole_member {
+                                true => damage.to_sole_member_error(),
+                                false => damage.to_replica_error(),
+                            });
                         }
                     };
                     if progress == Ok(StagingProgress::Blocked) {
