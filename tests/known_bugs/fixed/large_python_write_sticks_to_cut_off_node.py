@@ -61,7 +61,7 @@ def find_failed_writes() -> str | None:
                     session.upsert("notes", ids, vectors)
                 except TidegateError as error:
                     errors.append(str(error))
-        return f"all {WRITE_COUNT} writes failed: {errors}" if len(errors) == WRITE_COUNT else None
+        return f"{len(errors)} of {WRITE_COUNT} writes failed: {errors}" if errors else None
 
 
 run_check(find_failed_writes)
