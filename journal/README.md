@@ -174,6 +174,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The promises of release 0.4.0, checked independently](decisions/verification/promise-check-0.4.md)
 - [Promises that 0.4.0 adds](decisions/verification/promises-0.4.md)
 - [An independent check before release 0.4.0](decisions/verification/release-check-0.4.md)
+- [The testers' reproductions before the release of 0.4.0](decisions/verification/reproductions-0.4-final.md)
 - [The testers' reproductions on release 0.4.0](decisions/verification/reproductions-0.4.md)
 - [An attempt to break the fixes of lost data and wrong answers](decisions/verification/section-a-check.md)
 - [Three tests that failed under overload](decisions/verification/tests-under-overload.md)
@@ -187,6 +188,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
+- [A busy index node refuses concurrent large writes without a `request_id`](bugs/index-node-backpressure-refuses-writes.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
@@ -198,6 +200,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
+- [A new collection blocks the requests of an index node whose disk stalls](bugs/stalled-disk-blocks-index-node.md)
+- [A follower on a link that is slow in both directions refuses staged writes without a `request_id`](bugs/symmetric-slow-link-refuses-staged-writes.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
 ## Fixed bugs
@@ -318,6 +322,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A dispute with a dead replica stops the intact majority](bugs/dispute-with-dead-replica-stops-majority.md)
 - [A replica that was never `divergent` repeats a result from its damaged rows](bugs/disputed-replica-repeats-wrong-result.md)
 - [A replica with a wrong row serves it throughout a dispute](bugs/disputed-replica-serves-wrong-row.md)
+- [A distant index node refuses every staged write without a `request_id`](bugs/distant-index-node-refuses-staged-writes.md)
 - [A diverged node's report stopped a healthy majority](bugs/diverged-report-fences-majority.md)
 - [12: a divergent replica served again after each restart](bugs/divergent-node-serves-after-restart.md)
 - [A restarted divergent replica was never rebuilt](bugs/divergent-replica-never-rebuilt.md)
@@ -535,6 +540,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The guide to switching models could revive a deleted note](bugs/model-switch-revives-deleted-note.md)
 - [The documented model switch skipped notes with integer or UUID ids](bugs/model-switch-skips-non-string-ids.md)
 - [A seed that is an alias is not awaited after it has moved to a new member](bugs/moved-alias-revives-membership.md)
+- [A transfer moved to the leader because the receiver's own base had changed](bugs/moved-base-counts-against-source.md)
 - [63: large `Multiplex` writes on one connection deadlock for 30 s](bugs/multiplex-budget-deadlock.md)
 - [Off-topic recall was 0.82 among large groups of near-duplicates](bugs/near-duplicate-off-topic-recall.md)
 - [A starting node removed the flush record of another](bugs/neighbor-removes-flush-record.md)
