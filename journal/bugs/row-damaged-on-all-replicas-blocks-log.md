@@ -13,7 +13,7 @@ An independent tester of this fix (a model) found four regressions, which are fi
 It also refused an update that replaces the lost strings, and a filter that the short attributes decide. And it read uncached rows one at a time.
 A step's refusal was at first final, even if intact peers had only overwritten the row.
 
-**Limit.** The log still waits if the last intact copy is lost between that check and the apply.
+**Limit.** The log still waits if the last intact copy is lost between that check and the apply, or if [the accepting node lacks the row](refilling-node-logs-update-of-lost-row.md).
 
 **Cost.** The accepting node of a cluster reads an updated row with records twice: inline if it is cached, and otherwise on another thread, which adds one disk read to the latency. That was not measured.
 A single node no longer changes threads for a cached row.

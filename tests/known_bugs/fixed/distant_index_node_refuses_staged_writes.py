@@ -75,8 +75,8 @@ def find_refused_writes() -> str | None:
         delete = {"delete_filter": {"user": "a"}, "timeout_ms": 3000}
         replies = [index_node.call("notes", "write", delete) for _ in range(WRITE_COUNT)]
         print([status for status, _ in replies])
-        is_refused = all(status == 503 for status, _ in replies)
-        return f"all {WRITE_COUNT} deletes were refused: {replies[0]}" if is_refused else None
+        has_success = any(status == 200 for status, _ in replies)
+        return None if has_success else f"all {WRITE_COUNT} deletes failed: {replies}"
 
 
 run_check(find_refused_writes)
