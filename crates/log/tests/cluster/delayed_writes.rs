@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidegate_core::{Command, ErrorCode};
 use tidegate_log::host::read_boot_time;
-use tidegate_log::{Arrival, CommandBatchBuilder, LogFaults, LogTime, MIN_STALL_DURATION};
+use tidegate_log::{
+    Arrival, ArrivalClock, CommandBatchBuilder, LogFaults, LogTime, MIN_STALL_DURATION,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -275,16 +277,43 @@ async fn a_write_that_waits_for_a_blocked_bulk_step_restores_no_row() {
     assert_row_stays_deleted(WaitKind::BulkStep).await;
 }
 
-/// A stall of a busy machine rightly refuses a write, so one round without a refusal is enough. If
-/// the transfer counted as a delay, every round would have one.
+/// Returns the output of `future`, and the longest time for which this thread's timer was overdue meanwhile.
+async fn measure_max_stall<T>(future: impl Future<Output = T>) -> (T, Duration) {
+    const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+    let (mut future, mut max_stall) = (std::pin::pin!(future), Duration::ZERO);
+    loop {
+        let due_time = Instant::now() + SAMPLE_INTERVAL;
+        let result = tokio::time::timeout(SAMPLE_INTERVAL, &mut future).await;
+        max_stall = max_stall.max(due_time.elapsed());
+        if let Ok(output) = result {
+            return (output, max_stall);
+        }
+    }
+}
+
+/// Returns whether `clock` has read a leader's clock, and counts no stall or outage as ongoing.
+fn is_free_of_faults(clock: &ArrivalClock) -> bool {
+    let now = read_boot_time();
+    let position = clock.receive_position(clock.locate_time(now, now), now, now);
+    position.is_anchored() && !position.is_fault_start
+}
+
+/// Each write is sent once. Only a measured stall of the machine may make one count as delayed.
 #[tokio::test]
 async fn a_slow_link_delays_neither_a_bulk_write_nor_the_next_step() {
     // A bulk write takes over 0.6 s.
     let cluster = start_with_proxies(&Default::default(), false, Duration::from_millis(5)).await;
+    let order = cluster.order_by_leadership().await;
+    let [leader, follower] = [0, 1].map(|index| cluster.nodes[order[index]].get_log());
+    let clocks = [&leader, &follower].map(|log| log.get_arrival_clock());
+    let bulk_upsert = encode_bulk_upsert("row");
+    // A node counts its start as an outage until it samples its first contact, up to 50 ms after it.
+    wait_until("the end of the startup outage", || {
+        clocks.into_iter().all(is_free_of_faults)
+    })
+    .await;
     let deadline = Instant::now() + TIMEOUT;
-    loop {
-        let order = cluster.order_by_leadership().await;
-        let [leader, follower] = [0, 1].map(|index| cluster.nodes[order[index]].get_log());
+    let (results, max_stall) = measure_max_stall(async {
         let arrival = follower
             .get_arrival_clock()
             .create_arrival(read_boot_time());
@@ -293,11 +322,17 @@ async fn a_slow_link_delays_neither_a_bulk_write_nor_the_next_step() {
             tokio::time::sleep(2 * MIN_STALL_DURATION).await;
             leader.submit(encode_delete("row"), deadline).await
         };
-        let (result, change) = tokio::join!(submit_write(encode_bulk_upsert("row")), change_row);
-        let results = [change, result, submit_write(encode_upsert("row")).await];
-        if results.iter().all(Result::is_ok) {
-            return;
-        }
-        assert!(Instant::now() < deadline, "{results:?}");
+        let (result, change) = tokio::join!(submit_write(bulk_upsert), change_row);
+        change.unwrap();
+        [result, submit_write(encode_upsert("row")).await]
+    })
+    .await;
+    // A message passes several threads, so shorter stalls can add up to `MIN_STALL_DURATION`.
+    let has_stalled = max_stall >= MIN_STALL_DURATION / 2;
+    for error in results.into_iter().filter_map(Result::err) {
+        assert!(
+            error.is_overtaken_write() && has_stalled,
+            "{error}; max_stall is {max_stall:?}"
+        );
     }
 }
