@@ -42,7 +42,7 @@ A failed fault run now keeps its nodes' logs and its history, and a missed row i
 | `searches_are_snapshots_while_rows_and_the_layout_change` | It rewrites its rows in a loop, and a write without a `request_id` was refused as delayed. A stalled node cannot tell that it followed the previous one. | The writes have a `request_id`. |
 | The tests of a write that waits for a blocked forwarding connection | If load replaced the leader during the block, the former leader could not commit the delete. | The cluster has two voters, so the blocked follower cannot be elected. |
 | `incomplete_rows_keep_their_download_and_are_completed_without_a_peer` | In 2 of 140 runs the killed receiver had not saved its commit position, and started at timestamp 0. The transfer then rightly reset its store, which ended the subscription that injects the fault. | Each node writes a checkpoint first. It passed 200 of 200 runs. |
-| `reads_and_writes_follow_an_alias`, `reads_return_only_the_listed_attributes` | A write without a `request_id` followed the creation or deletion of its collection, and was refused as delayed. These nodes detect stalls on the test's own thread. | The harness of the contract tests gives each write a `request_id`, as the clients do. `send_unchanged` and the tests of `failure_cases` still send writes without one. |
+| `reads_and_writes_follow_an_alias`, `reads_return_only_the_listed_attributes` | A write without a `request_id` followed the creation or deletion of its collection, and was refused as delayed. These nodes detect stalls on the test's own thread. | The harness of the contract tests gives each write a `request_id`, as the clients do. A reviewer (a model) noted the lost coverage, so `default_options.rs` sends each kind without one, after a recent poll of the node. |
 | `a_forked_node_sends_its_peers_no_entries_rows_or_checksums` | A node refuses `FetchChecksums` until it is admitted, which can follow its first commit. | The setup waits for the admission. |
 | `branches_of_an_epoch_from_a_fast_clock_have_distinct_numbers` | The setup stopped the leader first. Before they stopped, the other two could commit the first entry of a new term. The forced recovery lacked it, so the returning member stopped as a fork. With 2 s between the stops, 3 of 3 runs failed. | That member stops first, and the others converge. With the same pauses, 3 of 3 runs passed. |
 | The Chromium test of the TypeScript client | Chromium's children wrote to the profile while it was removed. | It kills the process group first. |

@@ -27,13 +27,15 @@ def switch_collection(node: Node, version: int) -> None:
 
 
 def run_searches(node: Node, deadline: float) -> list[str]:
-    """Returns the errors that arrived within half of TIMEOUT_MS."""
-    errors = []
+    """Returns the errors that arrived within half of TIMEOUT_MS. Some search must succeed."""
+    errors, success_count = [], 0
     while (start_time := time.monotonic()) < deadline:
         status, response = node.call("notes", "search", SEARCH)
         elapsed_ms = 1000 * (time.monotonic() - start_time)
+        success_count += status == 200 and [hit["id"] for hit in response["hits"]] == ["note"]
         if status == 503 and elapsed_ms < TIMEOUT_MS / 2:
             errors.append(f"{response['error']['message']} (after {elapsed_ms:.0f} ms)")
+    assert errors or success_count > 0, "no search returned the row"
     return errors
 
 

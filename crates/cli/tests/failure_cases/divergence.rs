@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tidegate_check::Outcome;
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::rows::{Key, format_id};
-use tidegate_check::transport::Method;
+use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
 use tidegate_check::workload::{Workload, WorkloadOptions};
 use tidegate_client::{ConnectionOptions, connect_channel};
@@ -224,6 +224,9 @@ async fn a_waiting_strong_read_is_refused_once_its_node_is_divergent() -> Result
     };
     let (reply, ()) = tokio::try_join!(client.call(Method::POST, "/search", search), end_wait)?;
     assert_eq!(reply.get_error_code(), Some("NOT_READY"), "{reply:?}");
+    // A dispute or a lag gives the same code, but with the watermark of the indexes.
+    let is_divergent = matches!(&reply, Reply::Error(error) if error["watermark"] == "0");
+    assert!(is_divergent, "{reply:?}");
     Ok(())
 }
 

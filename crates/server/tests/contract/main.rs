@@ -2,6 +2,7 @@
 
 mod aliases;
 mod batches;
+mod default_options;
 mod deletes;
 mod float16;
 mod forwarding;
