@@ -3,24 +3,14 @@
 With --control, a replica that has the damaged row accepts the update.
 """
 
-import pathlib
 import shutil
 
 from cluster_harness import Cluster, wait_until
 from limits_support import IS_CONTROL, run_check
-from record_support import delete_note, save_notes
+from record_support import damage_note, delete_note, save_notes
 
 UPDATE = {"updates": [{"id": "700", "attributes": {"page": 1}}], "timeout_ms": 3000}
 TIMEOUT_SECONDS = 15
-
-
-def damage_note(directory: str) -> None:
-    """Unlike damage_records, this also applies with --control."""
-    for path in pathlib.Path(directory, "rows").glob("*.records"):
-        with path.open("r+b") as file:
-            if (offset := file.read().find(b"note 700.")) >= 0:
-                file.seek(offset)
-                file.write(b"m")
 
 
 def find_bug() -> str | None:

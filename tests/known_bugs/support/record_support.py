@@ -67,6 +67,15 @@ def save_notes(node: Node) -> None:
     save_records(node)
 
 
+def damage_note(directory: str) -> None:
+    """Damages the string of row 700, also with --control."""
+    for path in pathlib.Path(directory, "rows").glob("*.records"):
+        with path.open("r+b") as file:
+            if (offset := file.read().find(b"note 700.")) >= 0:
+                file.seek(offset)
+                file.write(b"m")
+
+
 def delete_note(node: Node, row_id: str) -> bool:
     return bool(node.call("notes", "write", {"deletes": [row_id], "timeout_ms": 2000})[0] == 200)
 
