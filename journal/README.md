@@ -183,23 +183,28 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
+- [`read_watermark` misses a concurrent delete by filter](bugs/concurrent-filter-passes-read-watermark.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
+- [A hybrid search with `weight` 0 fills a group with rows that are not its nearest](bugs/hybrid-group-skips-nearer-rows.md)
 - [A busy index node refuses concurrent large writes without a `request_id`](bugs/index-node-backpressure-refuses-writes.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
 - [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
+- [A key with a long scope value blocks the log on a row that no replica has intact](bugs/long-scope-value-blocks-log.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
+- [A refilling replica accepts an update of a row that no peer has intact, which blocks the log](bugs/refilling-node-logs-update-of-lost-row.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
+- [A write that a slow link still carries from a paused index node restores a deleted row](bugs/slow-link-hides-paused-index-node.md)
 - [A new collection blocks the requests of an index node whose disk stalls](bugs/stalled-disk-blocks-index-node.md)
 - [A follower on a link that is slow in both directions refuses staged writes without a `request_id`](bugs/symmetric-slow-link-refuses-staged-writes.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)

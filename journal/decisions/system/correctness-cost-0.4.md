@@ -44,3 +44,15 @@ The same command with seed 1 alternated 472b1dc7 with 876a7748. Every run exited
 The CPU time is within the noise. In the run with 92 ms, the machine's virtual CPUs waited 124 s for the host, and the load generator was late too.
 The workload has no long strings, text, counts or rlimit. For those, see the entries of [result files](../../bugs/result-files-serialize-writes.md), [BM25](../../bugs/bm25-counts-deleted-rows.md) and [ties](../../bugs/hybrid-double-tie-omits-best-row.md).
 On a busy machine, a tester (a model) saw about 25% fewer large writes and scans under an rlimit, in one pair of runs. Another saw imports of 8.4 to 10.4 s against 5.7 to 10.0 s.
+
+## The fixes after 4104d282
+
+The same command with seed 8311 alternated 4104d282 with 9cb9a213. Every run passed, with no failed request.
+
+| Build | Cores a replica | Recall@10 | Search p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| 4104d282 | 2.57, 2.17, 2.12 | 0.975, 0.974, 0.968 | 19, 12, 12 | 24, 20, 20 |
+| 9cb9a213 | 2.21, 2.22, 2.31 | 0.973, 0.974, 0.973 | 13, 13, 15 | 21, 21, 22 |
+
+The medians differ by 2%, which is within the noise. The workload has no shards, records or writes without a `request_id`. For those, see the entries of
+[queries outside all topics](../../bugs/older-own-rows-can-be-missed.md), [damaged rows](../../bugs/row-damaged-on-all-replicas-blocks-log.md) and [delayed writes](../../bugs/bulk-write-passes-short-partition.md).
