@@ -50,3 +50,17 @@ Each copy passes on a release build of 70a2ce23.
 | `slow_reader_closed_early` | A JSON response [counts twice while it is encoded](../../bugs/json-responses-exceed-unsent-limit.md), so 14 concurrent reads of 60 MB get `OVERLOADED`. Release 0.3.0 admits them. | The reads start one after another. All 14 slow readers get their whole response. |
 | `helpdesk_overwrites_newer_token` | The example has another collection | It creates that one |
 | `emptied_founder_diverges_without_fault` | On the busy machine, the new nodes were not ready with 2M rows in 60 s. It was not repeated unchanged. | Longer timeouts. None of 776 answers was wrong. |
+
+## After the last fixes
+
+All scripts and their copies ran again on a release build of 9cb9a213, beside other tests.
+
+| Outcome | Scripts |
+|---|--:|
+| Passed unchanged | 251 |
+| Passed only when adapted: those of the previous table except `emptied_founder_diverges_without_fault`, and the two below | 19 |
+| Accepted limit | 1 |
+
+- `remove_last_intact_voter` requires the intact replica to serve during a dispute, which [it now refuses](../../bugs/disputed-replica-serves-wrong-row.md). Without that step, the removal is refused, also with `--equal-damage`.
+- `waiting_read_served_by_divergent_node` failed its setup again, and its larger copy passed.
+- The copy of `filter_subtract_memory` failed once in its setup, when an upsert of 15 MB exceeded its 5 s on the busy machine. The original passed twice.
