@@ -12,3 +12,6 @@ Stated as a limit by the developer (a model) of the [fix for damaged records](da
 A sound fix needs the peers to keep the matches of each delete until all replicas have applied it.
 
 **Test.** `tests/known_bugs/deterministic/filter_delete_refills_damaged_replica.py`, as an expected failure.
+
+**With two damaged replicas.** An independent tester (a model) damaged a record on two of three replicas. On 80e9248f, 2 of 5 rounds ended without a leader or with a replica that could not refill.
+None of 17 rounds with other seeds did on 9cb9a213. The cause was not traced, and that case has no test.

@@ -30,3 +30,15 @@ Each cell is the lowest mean of any kind, from one run with 46 to 310 searches o
 | 292,000 × 64, 2,000 narrow topics | `dot` | 3 | 0.984 | 0.982 |
 
 The runs lasted 100 to 200 s with at most 300 searches a second, so calibration may not have reached its cheapest rule.
+
+## After the last fixes
+
+Another tester (a model) that wrote none of the code recorded 16 histories of 100 to 170 s on a release build of 9cb9a213, with 1,446,145 requests, and checked them with a checker outside this repository. All passed.
+They covered one to five replicas, shards, TLS, power loss, state transfers, disputes, forced recoveries, slow links, writes without a `request_id`, and rolling upgrades from 0.3.0.
+In two of them a write without a `request_id` was overtaken: on a node of 0.3.0, and [on a slow link](../../bugs/slow-link-hides-paused-index-node.md).
+
+Of nine runs on the earlier 80e9248f, two failed. One had timeouts at a load average of 464, and two writes without an outcome that the checker took as not applied. The other most likely met a stale firewall mark of the harness.
+Its targeted tests found four bugs, which are among the [known issues](../../../docs/known-issues.md).
+
+The histories do not check hybrid scores, the choice of approximate groups, `include_attributes` lists, keys and scopes, certificate rotation, the commands for import and backup, the TypeScript and LangChain clients,
+a downgrade, the refusal of large or gRPC writes after a delay, or speed.
