@@ -7,7 +7,7 @@ If two commands shared an upload on SeaweedFS, both could succeed, and one repor
 
 **Fix.** After `NoSuchUpload` or `InvalidPart`, or if the completed object has another size, the command deletes the state and starts again, once. A probe at the start would miss an upload that has lost only its earlier parts.
 
-**What remains.** Two commands still share an upload, so one of them can fail. An object of the other with exactly the same size would pass the check.
+**What remains.** Two commands still share an upload, so one of them can fail. The check [now compares the checksum too](../decisions/rows/s3-transfers.md).
 
 **Cost.** One more `HEAD` request with `--resume`.
 

@@ -1,9 +1,9 @@
 //! The connection to the cluster, with a blocking interface for the threads that handle files.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use tidegate_client::{Client, ConnectionOptions, CredentialArgs, Session};
 use tidegate_core::{CollectionSettings, ErrorCode, VectorType};
 use tidegate_proto::{
@@ -11,14 +11,13 @@ use tidegate_proto::{
     WriteOperation, WriteResponse,
 };
 use tokio::runtime::Runtime;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::connect_to_cluster;
 use crate::pending_writes::PendingWrites;
 use crate::progress::print_message;
-use crate::signals::handle_signals;
+use crate::signals::{handle_signals, run_until_interrupt};
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
@@ -48,7 +47,8 @@ pub(crate) struct Cluster {
     pub urls: Vec<String>,
     pub connection_options: ConnectionOptions,
     pub runtime: Runtime,
-    interrupt: Arc<Notify>,
+    /// Whether a signal fails a wait. Otherwise the signal handler ends the process.
+    catches_interrupts: AtomicBool,
 }
 
 impl Cluster {
@@ -64,18 +64,15 @@ impl Cluster {
             client,
             urls: args.url.clone(),
             runtime,
-            interrupt: Arc::default(),
+            catches_interrupts: AtomicBool::new(false),
         })
     }
 
     /// Makes a signal fail [`run_until_interrupt`](Self::run_until_interrupt), so that the command
     /// cleans up and returns.
     pub fn catch_interrupts(&self) -> Result<()> {
-        let interrupt = Arc::clone(&self.interrupt);
-        Ok(handle_signals(&self.runtime, async move {
-            interrupt.notify_one();
-            std::future::pending().await
-        })?)
+        self.catches_interrupts.store(true, Ordering::Relaxed);
+        Ok(handle_signals(&self.runtime, std::future::pending())?)
     }
 
     /// Makes a signal end the process once `writes` have ended, even if the command's input blocks.
@@ -92,13 +89,10 @@ impl Cluster {
     }
 
     pub fn run_until_interrupt<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        self.runtime.block_on(async {
-            tokio::select! {
-                biased;
-                () = self.interrupt.notified() => bail!("interrupted by a signal"),
-                output = future => Ok(output),
-            }
-        })
+        match self.catches_interrupts.load(Ordering::Relaxed) {
+            true => self.runtime.block_on(run_until_interrupt(future)),
+            false => Ok(self.runtime.block_on(future)),
+        }
     }
 
     /// Returns the collections as of every acknowledged write.

@@ -1,15 +1,16 @@
 //! Lets a command finish its cleanup after a signal, and then ends the process by that signal.
 
-use std::sync::OnceLock;
 use std::{io, mem, process, ptr};
 
+use anyhow::{Result, bail};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::SetOnce;
 
 /// A shell reports this plus the signal's number for a command that a signal has ended.
 const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 
-static RECEIVED_SIGNAL: OnceLock<i32> = OnceLock::new();
+static RECEIVED_SIGNAL: SetOnce<i32> = SetOnce::const_new();
 
 #[expect(unsafe_code, reason = "no safe interface reads the action of a signal")]
 fn is_ignored(kind: SignalKind) -> bool {
@@ -40,7 +41,7 @@ pub(crate) fn handle_signals(
             _ = terminations.recv() => SignalKind::terminate(),
             Some(()) = async { hangups.as_mut()?.recv().await } => SignalKind::hangup(),
         };
-        RECEIVED_SIGNAL.get_or_init(|| kind.as_raw_value());
+        RECEIVED_SIGNAL.set(kind.as_raw_value()).ok();
         tokio::select! {
             () = cleanup => {}
             _ = interrupts.recv() => {}
@@ -48,6 +49,15 @@ pub(crate) fn handle_signals(
         exit_if_interrupted();
     });
     Ok(())
+}
+
+/// Fails as soon as [`handle_signals`] has caught a signal.
+pub(crate) async fn run_until_interrupt<T>(future: impl Future<Output = T>) -> Result<T> {
+    tokio::select! {
+        biased;
+        _ = RECEIVED_SIGNAL.wait() => bail!("interrupted by a signal"),
+        output = future => Ok(output),
+    }
 }
 
 /// Ends the process by the signal that a command has caught, if any. A shell would otherwise

@@ -22,7 +22,7 @@ so a missing, foreign or damaged increment changes nothing.
 
 **Speed.** The command checks the outline of each message and writes its bytes unchanged. It used to decode and encode every row.
 
-**S3.** `object_store` with `ring` adds 13 packages. Parts grow with the backup, because an upload has at most 10,000. Credentials must be
+**S3.** `object_store` with `ring` adds 13 packages. Parts grew with the backup, because an upload has at most 10,000; [they now have one size](s3-transfers.md). Credentials must be
 explicit: by default the library would ask the instance metadata address, which turns a missing variable into a long timeout.
 
 ## What was measured

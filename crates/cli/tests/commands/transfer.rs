@@ -5,6 +5,8 @@ mod interleaving;
 mod proxy;
 mod restore;
 mod round_trip;
+mod s3_faults;
+mod s3_mock;
 #[cfg(target_os = "linux")]
 mod signals;
 mod skipped_rows;

@@ -6,6 +6,7 @@
 //! and the backup has the state at its watermark. A complete segment ends with its [`VersionList`].
 //! See `journal/decisions/rows/incremental-backups.md`.
 
+mod multipart;
 mod output;
 mod reader;
 mod sink;
@@ -21,11 +22,10 @@ use tidegate_proto::{DumpHeader, DumpRequest};
 use tidegate_store::file::{FileFormat, FileSummary};
 use uuid::Uuid;
 
+use self::multipart::{LostUpload, Upload, UploadState};
 use self::output::BackupOutput;
 pub(crate) use self::reader::{BackupInput, BackupReader};
-use self::sink::{
-    LostUpload, PartialFile, Sink, Upload, VERSIONS_SUFFIX, append_suffix, create_sink,
-};
+use self::sink::{PartialFile, Sink, VERSIONS_SUFFIX, append_suffix, create_sink};
 use self::versions::VersionList;
 use crate::cluster::{Cluster, ClusterArgs};
 use crate::connection::refresh_members;
@@ -33,7 +33,7 @@ use crate::dump::{Dump, copy_messages};
 use crate::dump_message::DumpMessage;
 use crate::output::{Output, OutputReporter};
 use crate::progress::print_message;
-use crate::s3::S3Object;
+use crate::s3::{S3Object, is_s3_url};
 use crate::stream::{get_output_name, is_stream};
 
 const BACKUP_FORMAT: FileFormat = FileFormat {
@@ -43,9 +43,8 @@ const BACKUP_FORMAT: FileFormat = FileFormat {
 /// Version 1 has a single segment, without ids.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 
-/// The state for `--resume` is saved whenever the backup has doubled, within these distances.
+/// The state for `--resume` is saved whenever the backup has doubled, from this size on.
 const MIN_SAVE_INTERVAL_BYTES: u64 = 4 << 20;
-const MAX_SAVE_INTERVAL_BYTES: u64 = 512 << 20;
 /// Bounds the listings that repeated failures add to a backup.
 const MAX_SEGMENT_COUNT: usize = 20;
 /// An interrupted backup waits this long for a node.
@@ -87,9 +86,8 @@ struct ResumeState {
     /// Whether a node has reported that the rows it sent may be wrong.
     #[serde(default)]
     has_suspect_rows: bool,
-    /// Only for S3.
-    upload_id: String,
-    part_ids: Vec<String>,
+    #[serde(flatten)]
+    upload: UploadState,
 }
 
 impl ResumeState {
@@ -191,20 +189,18 @@ fn save_versions(versions: &mut VersionList, location: &Path) -> Result<()> {
 
 impl BackupWriter {
     fn write_message(&mut self, collection_id: u64, message: &DumpMessage) -> Result<()> {
-        let is_flushed = self.output.write_message(&message.bytes)?;
+        self.output.write_message(&message.bytes)?;
         self.written_row_count += message.outline.rows.len() as u64;
         if let Some(row) = message.outline.rows.last() {
             // The next message may have further rows of the same write.
             let timestamp = row.commit_timestamp - 1;
             self.state.saved_timestamps.insert(collection_id, timestamp);
         }
-        let interval = self
-            .saved_bytes
-            .clamp(MIN_SAVE_INTERVAL_BYTES, MAX_SAVE_INTERVAL_BYTES);
+        let interval = self.saved_bytes.max(MIN_SAVE_INTERVAL_BYTES);
         let summary = self.output.summary;
-        if is_flushed
+        if let Some(max_interval) = self.output.sink.get_max_save_interval_bytes()
             && self.can_continue
-            && summary.size_bytes >= self.saved_bytes + interval
+            && summary.size_bytes >= self.saved_bytes + interval.min(max_interval)
             && let Some(location) = &self.versions_location
         {
             // The new versions are valid for the previous state too, so they are saved first.
@@ -328,7 +324,8 @@ struct Target {
 }
 
 fn open_target(args: &BackupArgs) -> Result<(Target, Cluster)> {
-    let object = S3Object::from_location(&args.target)?;
+    let object = is_s3_url(&args.target).then(|| S3Object::from_url(&args.target));
+    let object = object.transpose()?;
     if object.is_none() && !args.resume {
         let (output, cluster) =
             Output::create_with_cluster(&args.target, args.overwrite, &args.cluster)?;
@@ -387,8 +384,12 @@ fn write_backup(args: &BackupArgs) -> Result<()> {
             || args.base.as_deref().map(get_identity) != Some(get_identity(&args.target)),
         "{name} is also --base, without which the increment could not be restored"
     );
-    let base = args.base.as_deref();
-    let mut versions = base.map(VersionList::read_from_backup).transpose()?;
+    // After `2>&1`, a message would corrupt a stream.
+    let reports_retries = !is_stream(&args.target);
+    let read_versions = |location: &Path| {
+        VersionList::read_from_backup(BackupInput::open(location, reports_retries)?)
+    };
+    let mut versions = args.base.as_deref().map(read_versions).transpose()?;
     let mut state = ResumeState::from_base(versions.as_ref().map(|base| &base.header));
     let versions_location = append_suffix(&args.target, VERSIONS_SUFFIX);
     let (
@@ -409,13 +410,9 @@ fn write_backup(args: &BackupArgs) -> Result<()> {
             earlier.base_id == state.base_id,
             "the unfinished backup has another --base; delete {name}.resume to start again"
         );
-        versions = Some(
-            VersionList::read_from_backup(&versions_location).with_context(|| {
-                format!(
-                    "cannot continue the unfinished backup; delete {name}.resume to start again"
-                )
-            })?,
-        );
+        versions = Some(read_versions(&versions_location).with_context(|| {
+            format!("cannot continue the unfinished backup; delete {name}.resume to start again")
+        })?);
         reporter.print_summary(format_args!(
             "continuing after {} bytes",
             earlier.summary.size_bytes

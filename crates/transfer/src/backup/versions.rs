@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::SpooledTempFile;
@@ -58,9 +57,9 @@ impl VersionList {
             .context("cannot store the row versions in a temporary file; set TMPDIR")
     }
 
-    /// Verifies the backup at `location`, and returns the list of its last segment.
-    pub fn read_from_backup(location: &Path) -> Result<Self> {
-        let mut reader = BackupInput::open(location)?.read_header()?;
+    /// Verifies the backup `input`, and returns the list of its last segment.
+    pub fn read_from_backup(input: BackupInput) -> Result<Self> {
+        let mut reader = input.read_header()?;
         let outdated_message = format!(
             "{} is from a release that lists no row versions; take a full backup",
             reader.name.display()

@@ -70,7 +70,7 @@ type StagedCollections = BTreeMap<u64, StagedCollection>;
 pub fn run_restore(args: RestoreArgs) -> Result<()> {
     let start = Instant::now();
     let locations = [&args.full].into_iter().chain(&args.increments);
-    let inputs = locations.map(|location| BackupInput::open(location));
+    let inputs = locations.map(|location| BackupInput::open(location, true));
     let inputs = inputs.collect::<Result<_>>().context(UNCHANGED_MESSAGE)?;
     let cluster = (!args.dry_run)
         .then(|| Cluster::connect(&args.cluster))
@@ -130,7 +130,8 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
 /// Checks the chain, and verifies regular files before their upload. Any other backup is verified
 /// during the upload, which also precedes the commit.
 fn open_backups(inputs: Vec<BackupInput>, is_dry_run: bool) -> Result<Vec<BackupReader>> {
-    let backups = inputs.into_iter().map(BackupInput::read_header);
+    let read_header = |input: BackupInput| input.read_header().map(BackupReader::suspend_download);
+    let backups = inputs.into_iter().map(read_header);
     let backups = backups.collect::<Result<Vec<_>>>()?;
     check_chain(&backups)?;
     if is_dry_run {

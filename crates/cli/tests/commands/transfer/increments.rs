@@ -406,7 +406,8 @@ async fn check_lost_upload(directory: &Path, environment: &[(&str, &str); 3], is
     let mut backup = create_transfer(&source.url, "backup --resume --overwrite");
     if is_aborted {
         let state = fs::read(directory.join("state")).unwrap();
-        let state: serde_json::Value = serde_json::from_slice(&state).unwrap();
+        let first_line = state.split(|&byte| byte == b'\n').next().unwrap();
+        let state: serde_json::Value = serde_json::from_slice(first_line).unwrap();
         let query = format!("?uploadId={}", state["upload_id"].as_str().unwrap());
         assert!(call_store("-X DELETE", &query));
     } else {
