@@ -127,6 +127,9 @@ spec:
             # For the commands that `kubectl exec` runs.
             - { name: TIDEGATE_URL, value: $(TIDEGATE_ADVERTISE_URL) }
             - { name: TIDEGATE_API_KEY, value: $(TIDEGATE_ADMIN_KEY) }
+            # `backup` keeps up to 10 bytes a row in unnamed files. The data volume is sized for the
+            # rows, whereas a full emptyDir would evict the pod.
+            - { name: TMPDIR, value: /var/lib/tidegate }
           ports:
             - { name: https, containerPort: 7420 }
           livenessProbe:

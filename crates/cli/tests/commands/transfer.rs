@@ -135,6 +135,15 @@ fn second_npy_without_ids_does_not_overwrite_the_first() {
 }
 
 #[test]
+fn kubernetes_pod_has_its_temporary_directory_on_the_data_volume() {
+    let manifest = include_str!("../../../../deploy/kubernetes/cluster.yaml");
+    let find_value = |prefix: &str| Some(manifest.split_once(prefix)?.1.split_once(" }")?.0);
+    // The root file system is read-only, and a large backup needs a temporary file.
+    let data_path = find_value("{ name: data, mountPath: ").unwrap();
+    assert_eq!(find_value("{ name: TMPDIR, value: "), Some(data_path));
+}
+
+#[test]
 fn backups_and_exports_are_private() {
     let directory = tempfile::tempdir().unwrap();
     let server = Server::start(directory.path());
