@@ -1,9 +1,7 @@
 //! CSV with a header line. The file is read twice, first for the types of its columns.
 //!
-//! Two stray quotes would turn several rows into one cell, so a file is refused if a quoted cell
-//! spans lines that are complete rows with vectors of the same dimension. Unless the header is
-//! quoted, it is also refused if a multiline row contains a line that is a row with another id, and
-//! either that id has the notation of the file's ids, or each multiline row has such a line.
+//! Two stray quotes turn several rows into one valid cell. A cell may therefore span lines only if
+//! the header is quoted, the user allows it, or it is a vector.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashSet};
@@ -25,6 +23,7 @@ use super::text_values::TextType;
 use super::{CHUNK_BYTES, InputArgs, InputRow, Position, RowSource, VectorValidator};
 
 const DELIMITERS: &[u8] = b",;\t|";
+const LINE_ENDS: [char; 2] = ['\r', '\n'];
 
 /// The CSV files of one command. A column has one type in all of them.
 #[derive(Default)]
@@ -46,7 +45,6 @@ pub(super) struct CsvSource {
     table: Rc<CsvTable>,
     path: PathBuf,
     reader: Reader<QuotingValidator>,
-    delimiter: u8,
     file_bytes: Option<u64>,
     names: Vec<String>,
     /// The names with their padding.
@@ -78,6 +76,11 @@ impl CsvSource {
             };
             let names: Vec<_> = header.iter().map(|name| name.trim().to_owned()).collect();
             if names.contains(&args.vector_field) {
+                ensure!(
+                    args.allow_multiline_cells
+                        || !names.iter().any(|name| name.contains(LINE_ENDS)),
+                    "a quoted name in the header spans lines; if its quotes are intended, pass --allow-multiline-cells"
+                );
                 let mut seen_names = HashSet::new();
                 if let Some(name) = names
                     .iter()
@@ -93,7 +96,6 @@ impl CsvSource {
                     table: Rc::clone(table),
                     path: path.to_owned(),
                     reader,
-                    delimiter,
                     file_bytes,
                     names,
                     column_types: Vec::new(),
@@ -149,46 +151,30 @@ impl CsvSource {
         Ok(())
     }
 
-    /// Returns whether several lines of `record` have all cells and a vector of `dimension` if its
-    /// quotes are ignored. Two stray quotes are valid CSV for one long cell. An invalid record has
-    /// no `dimension`, and must not be skipped as one row.
-    fn has_merged_rows(&self, record: &ByteRecord, dimension: Option<usize>) -> bool {
-        let field = &self.args.vector_field;
-        let is_vector = |cell: &str| {
-            parse_vector(field, cell)
-                .is_ok_and(|vector| dimension.is_none_or(|expected| vector.len() == expected))
-        };
-        let is_row = |line: &&str| {
-            let mut cells = line.split(char::from(self.delimiter));
-            cells.clone().count() >= self.names.len() && cells.any(&is_vector)
-        };
-        is_multiline(record) && {
-            let bytes = Vec::from_iter(record).join(&self.delimiter);
-            let text = String::from_utf8_lossy(&bytes);
-            text.split(['\r', '\n']).filter(is_row).count() > 1
+    /// Refuses a cell that may be several rows between two stray quotes.
+    fn check_multiline_cells(&self, record: &ByteRecord) -> Result<()> {
+        let Self { names, args, .. } = self;
+        if args.allow_multiline_cells || self.reader.get_ref().has_quoted_header {
+            return Ok(());
         }
-    }
-
-    /// Returns the other ids in the lines of the multiline `record` that are rows if its quotes are
-    /// ignored.
-    fn find_hidden_ids(&self, record: &ByteRecord) -> Vec<String> {
-        let Self {
-            names,
-            args,
-            delimiter,
-            ..
-        } = self;
-        let parse_id = |record: &_| {
-            let row = convert_untyped_record(record, names, args, TextType::String);
-            row.ok().map(|row| row.id)
-        };
-        let record_id = parse_id(record);
-        Vec::from_iter(record)
-            .join(delimiter)
-            .split(is_line_end)
-            .filter_map(|line| parse_id(&line.split(|byte| byte == delimiter).collect()))
-            .filter(|id| Some(id) != record_id.as_ref())
-            .collect()
+        let is_multiline = |cell: &[u8]| cell.contains(&b'\n') || cell.contains(&b'\r');
+        for (index, cell) in record
+            .iter()
+            .enumerate()
+            .filter(|(_, cell)| is_multiline(cell))
+        {
+            let text = String::from_utf8_lossy(cell);
+            // NumPy wraps the lines of a long vector.
+            ensure!(
+                names.get(index) == Some(&args.vector_field)
+                    && parse_vector(&args.vector_field, &text).is_ok(),
+                "row index {}: the quoted cell {} spans lines, which are separate rows if its quotes are stray; \
+                 if a CSV library or a spreadsheet wrote the file, pass --allow-multiline-cells; otherwise {QUOTING_HINT}",
+                self.next_index,
+                quote(&text)
+            );
+        }
+        Ok(())
     }
 
     /// Returns the next record that has a cell which is not blank.
@@ -196,6 +182,7 @@ impl CsvSource {
         let mut record = ByteRecord::new();
         while self.reader.read_byte_record(&mut record)? {
             if !record.as_slice().trim_ascii().is_empty() {
+                self.check_multiline_cells(&record)?;
                 self.remove_padding(&mut record)?;
                 return Ok(Some(record));
             }
@@ -222,13 +209,6 @@ impl CsvSource {
         validator: &mut VectorValidator,
         id_type: TextType,
     ) -> Result<()> {
-        // One multiline record that hides no row shows that the file's writer uses quoting.
-        let (mut ambiguous_index, mut uses_quoting) = (None, false);
-        // Words are not ids in a file whose ids are all integers.
-        let (mut hides_only_words, mut has_text_id) = (false, false);
-        // Each notation of a hidden id has the index of its first row.
-        let (mut id_notations, mut hidden_notations) = (HashSet::new(), BTreeMap::new());
-        let has_quoted_header = self.reader.get_ref().has_quoted_header;
         let mut alignments: Vec<_> = self.header.iter().map(Alignment::new).collect();
         while let Some(records) = self.read_chunk()? {
             let Self { names, args, .. } = &self;
@@ -238,26 +218,6 @@ impl CsvSource {
                 .collect();
             let mut valid_rows = Vec::new();
             for ((row_index, record), row) in records.iter().zip(rows) {
-                let dimension = row.as_ref().ok().map(|row| row.vector.len());
-                ensure!(
-                    !self.has_merged_rows(record, dimension),
-                    "row index {row_index}: a cell starts with a quote and spans lines that are complete rows; {QUOTING_HINT}, or use JSON Lines"
-                );
-                if !has_quoted_header && is_multiline(record) {
-                    let ids = self.find_hidden_ids(record);
-                    uses_quoting |= ids.is_empty();
-                    hides_only_words |= row.is_ok() && ids.iter().all(|id| is_prose(id));
-                    ambiguous_index.get_or_insert(*row_index);
-                    for id in &ids {
-                        hidden_notations
-                            .entry(classify_id(id))
-                            .or_insert(*row_index);
-                    }
-                }
-                if let Ok(row) = &row {
-                    has_text_id |= TextType::from_value(&row.id) != TextType::Integer;
-                    id_notations.insert(classify_id(&row.id));
-                }
                 if row.and_then(|row| validator.validate_row(row)).is_ok() {
                     valid_rows.push((*row_index, split_cells(record, names)?));
                 }
@@ -271,14 +231,6 @@ impl CsvSource {
                     }
                 }
             }
-        }
-        uses_quoting |= hides_only_words && !has_text_id;
-        hidden_notations.retain(|notation, _| id_notations.contains(notation));
-        let similar_index = hidden_notations.into_values().min();
-        if let Some(row_index) = similar_index.or(ambiguous_index.filter(|_| !uses_quoting)) {
-            bail!(
-                "row index {row_index}: a cell starts with a quote and spans a line that is a complete row; write the file with all cells and names quoted, or use JSON Lines"
-            );
         }
         for (name, alignment) in self.names.iter().zip(alignments) {
             ensure!(
@@ -326,31 +278,6 @@ impl CsvSource {
         };
         profiles.into_iter().map(choose_type).collect()
     }
-}
-
-/// Returns whether `text` has several words or no digit, unlike `099` or `A7`.
-fn is_prose(text: &str) -> bool {
-    text.trim().contains(' ') || !text.contains(|character: char| character.is_ascii_digit())
-}
-
-/// Returns the notation of `id`: the set of its ASCII characters, in which `0` stands for all digits
-/// and `a` for all letters.
-fn classify_id(id: &str) -> u128 {
-    let classify_byte = |byte: u8| match byte {
-        b'0'..=b'9' => b'0',
-        _ if byte.is_ascii_alphabetic() || !byte.is_ascii() => b'a',
-        _ => byte,
-    };
-    let classes = id.bytes().map(classify_byte);
-    classes.fold(0, |set, class| set | 1 << class)
-}
-
-fn is_line_end(byte: &u8) -> bool {
-    matches!(byte, b'\r' | b'\n')
-}
-
-fn is_multiline(record: &ByteRecord) -> bool {
-    record.as_slice().iter().any(is_line_end)
 }
 
 /// Returns one cell for each of `names`.

@@ -114,6 +114,9 @@ pub(crate) struct InputArgs {
     /// A CSV column to import as text, whatever its cells look like; can be repeated
     #[arg(long = "text-field", value_name = "NAME")]
     text_fields: Vec<String>,
+    /// Accept quoted CSV cells that span lines, even if the header is not quoted
+    #[arg(long)]
+    allow_multiline_cells: bool,
     /// For NAME.npy, a JSON Lines file with the id and attributes of each row [default:
     /// NAME.metadata.jsonl if it exists; otherwise the ids are the row numbers]
     #[arg(long, value_name = "FILE")]

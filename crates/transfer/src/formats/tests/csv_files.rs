@@ -3,6 +3,8 @@
 use super::foreign_files::{compress_text, describe_rows};
 use super::*;
 
+const ALLOW_MULTILINE: &[&str] = &["--allow-multiline-cells"];
+
 #[test]
 fn stray_quote_is_refused_with_its_line() {
     for (rows, expected) in [
@@ -12,10 +14,10 @@ fn stray_quote_is_refused_with_its_line() {
         ("2,\"Save\" fails,[2]\n", "quote in line 3"),
         ("2,\"a\" \"b\",[2]\n", "quote in line 3"),
         ("2,\"say \\\"no\\\"\",[2]\n", "quote in line 3"),
-        ("2,\"open,[2]\n3,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,now,[2]\n3,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,[2]\n3,a,monitor 27\",[3]\n", "complete rows"),
-        ("2,\"open,[2]\n3,a,[3]\n4,monitor 27\",\n", "complete rows"),
+        ("2,\"open,[2]\n3,monitor 27\",[3]\n", "spans lines"),
+        ("2,\"open,now,[2]\n3,monitor 27\",[3]\n", "spans lines"),
+        ("2,\"open,[2]\n3,a,monitor 27\",[3]\n", "spans lines"),
+        ("2,\"open,[2]\n3,a,[3]\n4,monitor 27\",\n", "spans lines"),
     ] {
         for delimiter in [",", ";", "\t", "|"] {
             for line_end in ["\n", "\r\n", "\r"] {
@@ -64,7 +66,7 @@ fn correctly_quoted_cells_are_unchanged() {
                     .unwrap();
                 expected.push(format!("{id} {}", serde_json::json!({"note": note})));
             }
-            let rows = read_bytes("rows.csv", writer.into_inner().unwrap(), &[]);
+            let rows = read_bytes("rows.csv", writer.into_inner().unwrap(), ALLOW_MULTILINE);
             assert_eq!(describe_rows(rows), expected);
         }
     }
@@ -215,64 +217,13 @@ fn spaces_in_column_names_do_not_change_text() {
         let text = format!("id,vector,team ,note \n17,[1  0],sales,{cell}\n2,[1 0],a, b ");
         let first = serde_json::json!({"note": expected, "team": "sales"});
         assert_eq!(
-            describe_rows(read_bytes("rows.csv", text, &[])),
+            describe_rows(read_bytes("rows.csv", text, ALLOW_MULTILINE)),
             [&format!("17 {first}"), r#"2 {"note":" b ","team":"a"}"#]
         );
     }
     read_bytes("rows.csv", "id, vector, note\n1, [1],\" \"\"a\"\"\"", &[]).unwrap();
     let error = read_bytes("rows.csv", "id |vector|x\na  |[1.2345]|b", &[]).unwrap_err();
     assert!(error.to_string().contains("--text-field"), "{error}");
-}
-
-#[test]
-fn multiline_text_with_delimiters_is_accepted() {
-    for note in [
-        "Hi Ann,\nthanks, Bob",
-        "Hi, Ann\nabout 3,000 USD",
-        "see [1], [2], [3]\na, b",
-        "see [1], [2], [3], and\nalso [4], [5], [6], too",
-        "a, b = [], []\nc, d = [], []\n",
-    ] {
-        let text = format!("id,note,vector\n2,\"{note}\",[1 3]");
-        let expected = format!("2 {}", serde_json::json!({"note": note}));
-        assert_eq!(describe_rows(read_bytes("rows.csv", text, &[])), [expected]);
-    }
-}
-
-#[test]
-fn complete_rows_between_two_stray_quotes_are_refused() {
-    for text in [
-        "id,note,vector\n2,\"open,[2 1]\n3,monitor 27\",[1 3]",
-        "id,note,vector\n2,\"open,now,[2 1]\r\n3,monitor 27\",[1 3]",
-        "id\tvector\tnote\n2\t[2,1]\t\"open\n3\t[1,3]\tmonitor 27\"",
-    ] {
-        let error = read_bytes("rows.csv", text, &[]).unwrap_err();
-        assert!(error.to_string().contains("complete rows"), "{error}");
-    }
-}
-
-#[test]
-fn valid_row_that_stray_quotes_merge_with_an_invalid_one_is_refused() {
-    for text in [
-        "id\tnote\tvector\n1\tok\t[1,1]\n2\t\"open\t\n3\tmonitor 27\"\t[1,3]",
-        "id\tnote\tvector\n2\t\"open\n3\tmonitor 27\"\t[1,3]",
-        "id\tnote\tvector\n099\t\"open\n100\tmonitor 27\"\t[1,3]",
-        "id|note|vector\n2|\"open | now|[1,2]\n3|monitor 27\"|[1,3]",
-        "id|vector|note\n2|[1,2]|\"open\r\n3|[1,3]|monitor 27\"",
-        "vector|note|id\n[1,2]|\"open|2\nmonitor 27\"|3",
-    ] {
-        let error = read_bytes("rows.csv", text, &[]).unwrap_err();
-        assert!(error.to_string().contains("complete row"), "{error}");
-    }
-}
-
-#[test]
-fn unambiguous_multiline_cell_shows_that_a_file_uses_quoting() {
-    let text = "id|note|vector\n2|\"a\nb|c\"|[1,2]\n3|\"a\nb\"|[1,3]";
-    assert_eq!(
-        describe_rows(read_bytes("rows.csv", text, &[])),
-        [r#"2 {"note":"a\nb|c"}"#, r#"3 {"note":"a\nb"}"#]
-    );
 }
 
 #[test]
@@ -293,41 +244,12 @@ fn text_column_that_is_aligned_with_its_padded_name_is_refused() {
 }
 
 #[test]
-fn line_of_text_is_no_row_beside_an_integer_id() {
-    let rows = read_bytes("rows.csv", "id;note;vector\n2;\"a\nb; c\";[1, 2]", &[]);
-    assert_eq!(describe_rows(rows), [r#"2 {"note":"a\nb; c"}"#]);
-}
-
-#[test]
-fn text_id_that_stray_quotes_merge_with_an_integer_id_is_refused() {
-    for rows in [
-        "100\t\"open\n099\tmonitor 27\"\t[1,3]",
-        "100\t\"open\nA7\tmonitor 27\"\t[1,3]",
-        "100\t\"open\nbeta\tmonitor 27\"\t[1,3]\nalpha\tok\t[1,1]",
-        "1\t\"Save\"\t[1,1]\n2\t\"open\n3\tmonitor 27\"\t[1,3]",
-    ] {
-        let error = read_bytes("rows.tsv", format!("id\tnote\tvector\n{rows}"), &[]).unwrap_err();
-        assert!(error.to_string().contains("complete row"), "{error}");
-    }
-    let text = "id;note;vector\n2;\"a\nroom 7; c\";[1, 2]";
-    let rows = read_bytes("rows.csv", text, &[]);
-    assert_eq!(describe_rows(rows), [r#"2 {"note":"a\nroom 7; c"}"#]);
-}
-
-#[test]
 fn quoted_header_shows_that_a_file_uses_quoting() {
     let text = "\"id\"\t\"note\"\t\"vector\"\n\"a\"\t\"x\ny\tz\"\t\"[1,2]\"";
     for prefix in ["", "\n", "\u{feff}\r\n\r\n"] {
         let rows = read_bytes("rows.tsv", format!("{prefix}{text}"), &[]);
         assert_eq!(describe_rows(rows), [r#"a {"note":"x\ny\tz"}"#]);
     }
-}
-
-#[test]
-fn doubled_quote_in_another_row_does_not_allow_a_merge() {
-    let text = "id\tnote\tvector\n1\t\"\"\"Doc.\"\"\"\t[1,1]\n2\t\"open\n3\tmonitor 27\"\t[1,3]";
-    let error = read_bytes("rows.tsv", text, &[]).unwrap_err();
-    assert!(error.to_string().contains("complete row"), "{error}");
 }
 
 #[test]
@@ -359,33 +281,6 @@ fn column_in_the_notation_of_a_locale_or_of_postgresql_is_refused() {
     ] {
         let rows = describe_rows(read_column(cells, &[]));
         assert_eq!(rows[0], format!(r#"a {{"x":"{}"}}"#, cells[0]));
-    }
-}
-
-#[test]
-fn comma_separated_line_with_another_id_needs_evidence_of_quoting() {
-    for (id, note) in [
-        ("2", "Save fails\n3,monitor 27"),
-        ("01J9ZK3M7Q", "Save fails,\n01J9ZK3N2T,monitor 27"),
-        ("2", "Hi, Ann\n3,000 USD"),
-    ] {
-        let read_row = |header: &str, vector: &str| {
-            read_bytes(
-                "rows.csv",
-                format!("{header}\n{id},\"{note}\",{vector}"),
-                &[],
-            )
-        };
-        let error = read_row("id,note,vector", "[1 3]").unwrap_err();
-        assert!(error.to_string().contains("names quoted"), "{error}");
-        let expected = [format!("{id} {}", serde_json::json!({"note": note}))];
-        assert_eq!(
-            describe_rows(read_row("\"id\",note,vector", "[1 3]")),
-            expected
-        );
-        for vector in ["\"[1, 3]\"", "\"[1\n 3]\""] {
-            assert_eq!(describe_rows(read_row("id,note,vector", vector)), expected);
-        }
     }
 }
 
@@ -445,39 +340,43 @@ fn text_files_that_lack_their_partition_column_are_refused() {
 }
 
 #[test]
-fn other_multiline_cell_allows_only_a_line_whose_id_differs_in_notation() {
-    for (ids, line_start, is_refused) in [
-        (["1", "2"], "3", true),
-        (["1", "2"], "099", true),
-        (["doc-1", "doc-2"], "doc-3", true),
-        (["A1", "2"], "B17", true),
-        (["alpha", "beta"], "gamma", true),
-        (["Title 1", "Title 2"], "Title 30", true),
-        (["Title 1", "Title 2"], "thanks", false),
-        (["1", "2"], "thanks", false),
-        (["1", "2"], "2024-01-01", false),
-        (["doc-1", "doc-2"], "Best regards", false),
-        (["doc-1", "doc-2"], "3", false),
+fn rows_that_stray_quotes_would_merge_are_refused() {
+    for text in [
+        "id,note,vector\n2,\"open,[2 1]\n3,monitor 27\",[1 3]",
+        "id,note,vector\n2,\"open,now,[2 1]\r\n3,monitor 27\",[1 3]",
+        "id,note,vector\n1,ok,[1 1]\n2,\"open,\n3,monitor 27\",[1 3]",
+        "id,note,vector\n099,\"open\n100,monitor 27\",[1 3]",
+        "id,note,vector\n100,\"open\nbeta,monitor 27\",[1 3]\nalpha,ok,[1 1]",
+        "id,note,vector\n1,\"\"\"Doc.\"\"\",[1 1]\n2,\"open\n3,monitor 27\",[1 3]",
+        "id,note,vector\n1,\"Hello\nthere\",[1 1]\n2,\"Save fails\nthanks,monitor 27\",[1 3]",
+        "id,note,vector\n2,\"Order\n3,monitor arms\",\"[1 3]\"",
+        "note,id,vector\n\"open\nmonitor 27\",3,[1 3]",
+        "id,vector,note\n2,[1 2],\"open\r3,[1 3],monitor 27\"",
+        "id,vector,note\n2,\"[1 2],open\n3,[1 3]\",monitor",
+        "vector,note,id\n[1 2],\"open,2\nmonitor 27\",3",
+        "id,vector,\"note\n1,[1 1],monitor 27\"\n2,[1 2],ok",
     ] {
-        let mut rows = [
-            format!("{},\"Hello\nthere\",[1 1]", ids[0]),
-            format!("{},\"Save fails\n{line_start},monitor 27\",[1 3]", ids[1]),
-        ];
         for delimiter in [",", ";", "\t", "|"] {
-            rows.reverse();
-            let text = format!("id,note,vector\n{}", rows.join("\n")).replace(',', delimiter);
-            match read_bytes("rows.csv", &text, &[]) {
-                Ok(rows) => assert!(!is_refused && rows.len() == 2, "{text}"),
-                Err(error) => assert!(
-                    is_refused && error.to_string().contains("names quoted"),
-                    "{text}: {error}"
-                ),
-            }
-            let quoted_text = text.replacen("id", "\"id\"", 1);
-            assert_eq!(
-                describe_rows(read_bytes("rows.csv", quoted_text, &[])).len(),
-                2
-            );
+            let result = read_bytes("rows.csv", text.replace(',', delimiter), &[]);
+            let message = result.expect_err(text).to_string();
+            assert!(message.contains("--allow-multiline-cells"), "{message}");
+        }
+    }
+}
+
+#[test]
+fn multiline_text_is_read_with_the_flag_or_a_quoted_header() {
+    for note in [
+        "Hi Ann,\nthanks, Bob",
+        "Hi, Ann\n3,000 USD",
+        "see [1], [2], [3], and\nalso [4], [5], [6], too",
+        "a, b = [], []\nc, d = [], []\n",
+        "an example,[2 1]\r\n3,of a row",
+    ] {
+        let expected = [format!("2 {}", serde_json::json!({"note": note}))];
+        for (id_name, flags) in [("id", ALLOW_MULTILINE), ("\"id\"", &[])] {
+            let text = format!("{id_name},note,vector\n2,\"{note}\",[1 3]");
+            assert_eq!(describe_rows(read_bytes("rows.csv", text, flags)), expected);
         }
     }
 }
