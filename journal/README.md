@@ -94,6 +94,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The leader recognizes every repeat, and a quorum confirms its result](decisions/rows/repeated-requests.md)
 - [The time that a restart takes](decisions/rows/restart.md) (superseded)
 - [The row store](decisions/rows/row-store.md)
+- [S3 requests are retried by the command, and a completion is checked against the object](decisions/rows/s3-transfers.md)
 - [Slots have a type, and vectors are scored and read in batches](decisions/rows/slots-and-vector-access.md)
 - [State transfer](decisions/rows/state-transfer.md)
 
@@ -186,7 +187,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`read_watermark` misses a concurrent delete by filter](bugs/concurrent-filter-passes-read-watermark.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
-- [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
 - [A hybrid search with `weight` 0 fills a group with rows that are not its nearest](bugs/hybrid-group-skips-nearer-rows.md)
@@ -290,6 +290,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A row that was skipped for its id changed column types](bugs/csv-skipped-id-changes-types.md)
 - [92: a skipped CSV row turned the other rows' values into text](bugs/csv-skipped-row-changes-types.md)
 - [Stray quotes merge an invalid row with a valid one](bugs/csv-stray-quote-merges-invalid-row.md)
+- [Stray quotes merge a comma-separated row that has too few cells](bugs/csv-stray-quote-merges-short-row.md)
 - [`--skip-invalid` skipped 889 valid rows between two stray quotes as one](bugs/csv-stray-quotes-skip-valid-rows.md)
 - [Whether a CSV cell was trimmed depended on the length of its row's id](bugs/csv-trimming-depends-on-id-length.md)
 - [83: a stray quote in CSV dropped rows, with exit status 0](bugs/csv-unclosed-quote-drops-rows.md)
@@ -423,6 +424,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An import fails if its link suddenly slows](bugs/import-fails-after-link-slows.md)
 - [An import from a named pipe hung](bugs/import-named-pipe-hangs.md)
 - [99: an import over 5 Mbit/s or less failed](bugs/import-slow-uplink-fails.md)
+- [Half of a web identity or container configuration selected the role of the machine](bugs/incomplete-credentials-select-machine-role.md)
 - [After a return to a machine snapshot, an increment restores undone rows](bugs/increment-after-directory-rollback.md)
 - [An increment on a scoped key's backup verifies, but cannot be restored](bugs/increment-on-limited-base-is-unrestorable.md)
 - [58: abandoned reads through an index node blocked writes and strong reads](bugs/index-node-abandoned-reads.md)
@@ -466,6 +468,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A batch of a killed import overwrites the rows of the repeated import](bugs/killed-import-overwrites-repeat.md)
 - [A late batch of a killed import inserts rows that have been deleted since](bugs/killed-import-restores-deleted-row.md)
 - [114: one killed worker blocked `bulk_load` in all forked workers](bugs/killed-worker-blocks-bulk-load.md)
+- [The backup of the Kubernetes guide failed from 13.4 million rows](bugs/kubernetes-backup-has-no-temporary-directory.md)
 - [A lagging node accepted creations beyond 10,000 collections](bugs/lagging-node-exceeds-collection-limit.md)
 - [A lagging follower admitted an update that aborted the majority](bugs/lagging-replica-admits-wide-update.md)
 - [43: a lagging replica's index nodes never asked other replicas](bugs/lagging-replica-never-fails-over.md)
@@ -618,6 +621,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [On the default index, rare queries between two large topics had a recall of 0.92](bugs/partitioned-two-topic-recall.md)
 - [Clients retried `OVERLOADED` freely beside a pending copy](bugs/pending-copy-bypasses-retry-budget.md)
 - [An interrupted quarantine could discard the only copy after a rollback](bugs/pending-quarantine-survives-rollback.md)
+- [An import of two Pinecone namespaces kept one row of each id](bugs/pinecone-namespaces-overwrite-each-other.md)
 - [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
 - [A pipelined write behind a running request still restores a deleted row](bugs/pipelined-write-behind-running-request.md)
 - [After one pause, a node keeps refusing the writes of a pipelining connection](bugs/pipelined-writes-refused-after-pause.md)

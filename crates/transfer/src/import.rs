@@ -11,13 +11,18 @@ use tidegate_proto::{CreateCollectionRequest, Upsert};
 
 use crate::cluster::{Cluster, ClusterArgs, parse_settings};
 use crate::formats::{
-    Format, InputArgs, InputFile, RowSource, VectorValidator, list_input_files, open_source,
+    Format, InputArgs, InputFile, RowSource, VectorValidator, check_namespaces, list_input_files,
+    open_source,
 };
 use crate::generated_ids::{IdConflict, find_stored_ids};
 use crate::progress::{create_progress_bar, print_message, report_progress};
+use crate::repeated_ids::IdSample;
 use crate::staging::clean_up_abandoned_directories;
 use crate::stream::{get_input_name, is_sequential_input};
 use crate::upload::Uploader;
+
+/// Takes 16 MiB.
+const ID_SAMPLE_CAPACITY: usize = 1 << 20;
 
 /// The arguments of `tidegate import`.
 #[derive(Debug, clap::Args)]
@@ -64,6 +69,9 @@ struct Importer<'a> {
     has_collection: bool,
     row_count: u64,
     skipped_count: u64,
+    file_index: usize,
+    /// Present if there are several files.
+    id_sample: Option<IdSample>,
 }
 
 impl Importer<'_> {
@@ -138,6 +146,9 @@ impl Importer<'_> {
 
     fn import_row(&mut self, row: Upsert) -> Result<()> {
         self.row_count += 1;
+        if let Some(sample) = &mut self.id_sample {
+            sample.add_id(&row.id, self.file_index);
+        }
         let Some((cluster, uploader)) = &mut self.cluster else {
             return Ok(());
         };
@@ -211,6 +222,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
             open_file(file, 0)?;
         }
     }
+    check_namespaces(&files, &args.input)?;
 
     let name = args.collection.as_deref().unwrap_or_default();
     let cluster = (!args.dry_run)
@@ -239,6 +251,8 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         }),
         row_count: 0,
         skipped_count: 0,
+        file_index: 0,
+        id_sample: (files.len() > 1).then(|| IdSample::new(ID_SAMPLE_CAPACITY)),
     };
     if let Some((cluster, uploader)) = &importer.cluster {
         cluster.exit_after_interrupt(uploader.pending_writes.clone())?;
@@ -254,11 +268,13 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         if !matches!(result, Ok(None)) {
             break;
         }
+        importer.file_index += 1;
     }
     let Importer {
         cluster,
         row_count,
         skipped_count,
+        id_sample,
         ..
     } = importer;
     let verb = if args.dry_run { "checked" } else { "imported" };
@@ -294,5 +310,13 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         "{verb} {row_count} rows{skipped} in {:.1?}",
         start.elapsed()
     ));
+    if let Some(mut sample) = id_sample
+        && let repeat_count @ 1.. = sample.estimate_repeat_count()
+    {
+        let qualifier = if sample.is_complete() { "" } else { "about " };
+        print_message(format_args!(
+            "{qualifier}{repeat_count} of them have the id of a row in an earlier file, and replace that row"
+        ));
+    }
     Ok(())
 }

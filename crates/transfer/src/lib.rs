@@ -18,6 +18,7 @@ mod output;
 mod overwrite;
 mod pending_writes;
 mod progress;
+mod repeated_ids;
 mod restore;
 mod s3;
 mod sample;

@@ -104,6 +104,22 @@ fn last_row_of_each_id_wins_and_survives_every_format() {
 }
 
 #[test]
+fn import_reports_the_rows_that_replace_those_of_an_earlier_file() {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, ids) in [("first.jsonl", [1, 1, 2]), ("second.jsonl", [1, 2, 3])] {
+        let lines = ids.map(|id| format_line(id, 1));
+        fs::write(directory.path().join(name), lines.join("\n")).unwrap();
+    }
+    let mut import = create_command("import first.jsonl second.jsonl --dry-run");
+    let output = import.current_dir(directory.path()).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && message.contains("\n2 of them have the id of a row"),
+        "{message}"
+    );
+}
+
+#[test]
 fn second_npy_without_ids_does_not_overwrite_the_first() {
     let directory = tempfile::tempdir().unwrap();
     let server = Server::start(directory.path());

@@ -8,6 +8,7 @@ mod directories;
 mod fields;
 mod infinity;
 mod json_lines;
+mod namespaces;
 mod npy;
 mod npz;
 mod npz_columns;
@@ -30,6 +31,7 @@ use tidegate_core::validation::validate_row_vector;
 use tidegate_core::{CollectionSettings, Metric, VectorType, command};
 use tidegate_proto::{Row, Upsert};
 
+pub(crate) use self::namespaces::check_namespaces;
 pub(crate) use self::partitions::{InputFile, list_input_files};
 use crate::output::Output;
 use crate::stream::{get_input_name, is_sequential_input, is_stream};

@@ -13,8 +13,8 @@ use arrow_array::types::Float32Type;
 use arrow_array::{Array, ArrayRef, FixedSizeListArray, Float32Array, RecordBatch, StringArray};
 use arrow_json::writer::{LineDelimited, WriterBuilder};
 use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef};
-use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::Compression;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rayon::prelude::*;
@@ -251,6 +251,24 @@ fn select_fields(batch: &RecordBatch, indexes: &[usize], id_field: &str) -> Resu
         Arc::new(Schema::new(fields)),
         columns,
     )?)
+}
+
+/// Passes each value of the column `id_field`, if the file has one, to `add_id`.
+pub(super) fn read_ids(path: &Path, id_field: &str, mut add_id: impl FnMut(&str)) -> Result<()> {
+    let builder = create_reader_builder(File::open(path)?)?;
+    let Ok(index) = builder.schema().index_of(id_field) else {
+        return Ok(());
+    };
+    let mask = ProjectionMask::roots(builder.parquet_schema(), [index]);
+    for batch in builder.with_projection(mask).build()? {
+        let batch = select_fields(&batch?, &[0], id_field)?;
+        let ids = arrow_cast::cast(batch.column(0), &DataType::Utf8)?;
+        ids.as_string::<i32>()
+            .iter()
+            .flatten()
+            .for_each(&mut add_id);
+    }
+    Ok(())
 }
 
 impl RowSource for ParquetSource {

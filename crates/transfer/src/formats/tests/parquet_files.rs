@@ -549,3 +549,46 @@ fn partition_value_null_is_absent_only_in_the_files_of_duckdb() {
         assert_eq!(describe_rows(read_file(directory.path(), &[])), expected);
     }
 }
+
+#[test]
+fn pinecone_namespaces_with_a_common_id_are_refused_before_the_first_row() {
+    #[derive(Parser)]
+    struct ImportCommand {
+        #[command(flatten)]
+        args: crate::ImportArgs,
+    }
+    let directory = TempDir::new().unwrap();
+    for (name, ids) in [
+        ("all/acme/0", ["1", "2"]),
+        ("all/acme/1", ["2", "3"]),
+        ("all/globex/0", ["3", "4"]),
+        ("all/initech/day=1/0", ["5", "6"]),
+        ("all/initech/day=2/0", ["6", "7"]),
+    ] {
+        let vectors = ids.map(|_| Some([Some(1.0)]));
+        let vectors: ArrayRef =
+            Arc::new(ListArray::from_iter_primitive::<Float64Type, _, _>(vectors));
+        let bytes = encode_parquet([
+            ("id", Arc::new(StringArray::from_iter_values(ids))),
+            ("values", Arc::clone(&vectors)),
+            ("vector", vectors),
+        ]);
+        write_file(
+            &directory.path().join(name).with_extension("parquet"),
+            bytes,
+        );
+    }
+    let import = |names: &[&str], vector_field: &str| {
+        let flags = ["import", "--dry-run", "--vector-field", vector_field].map(PathBuf::from);
+        let paths = names.iter().map(|name| directory.path().join(name));
+        crate::run_import(ImportCommand::parse_from(flags.into_iter().chain(paths)).args)
+    };
+    for names in [&["all"][..], &["all/acme", "all/globex/0.parquet"]] {
+        let message = import(names, "values").unwrap_err().to_string();
+        for expected in ["acme/ and ", "globex/ both have the id \"3\""] {
+            assert!(message.contains(expected), "{message}");
+        }
+        import(names, "vector").unwrap();
+    }
+    import(&["all/acme", "all/initech"], "values").unwrap();
+}
