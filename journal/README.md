@@ -189,7 +189,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
-- [A hybrid search with `weight` 0 fills a group with rows that are not its nearest](bugs/hybrid-group-skips-nearer-rows.md)
 - [A busy index node refuses concurrent large writes without a `request_id`](bugs/index-node-backpressure-refuses-writes.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
@@ -355,6 +354,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [45: one empty collection made a large layout rebuild forever](bugs/endless-relayout-empty-collection.md)
 - [44: the leader trained layouts forever with two collections on small index nodes](bugs/endless-training-two-collections.md)
 - [`TIDEGATE_ALLOW_PLAINTEXT=false` did not override the file](bugs/environment-cannot-disable-plaintext.md)
+- [A code that only an excluded row has displaces the nearest rows of a hybrid search](bugs/excluded-code-displaces-hybrid-hits.md)
 - [Recall was 0.2 to 0.4 if a filter excluded the query's large topic](bugs/excluded-topic-recall.md)
 - [Exhausted inodes raise no alarm, and stop reads](bugs/exhausted-inodes-stop-reads.md)
 - [36: index nodes stayed with a log node that was out of space](bugs/exhausted-log-node-expires-writes.md)
@@ -413,6 +413,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A hybrid search omitted its best rows if both rankings tied](bugs/hybrid-double-tie-omits-best-row.md)
 - [A hybrid search with `weight` 1 fills a group with rows that lack the query's word](bugs/hybrid-group-keeps-zero-score-rows.md)
 - [The rows that filled a group of a hybrid search ignored the text](bugs/hybrid-group-members-ignore-text.md)
+- [A hybrid search with `weight` 0 fills a group with rows that are not its nearest](bugs/hybrid-group-skips-nearer-rows.md)
 - [A sharded hybrid search fails right after its alias moves to another collection](bugs/hybrid-search-fails-after-collection-switch.md)
 - [A sharded hybrid search fails beside a change of `text_attributes`](bugs/hybrid-search-fails-beside-new-text-attributes.md)
 - [A hybrid search ignored its vector if over 40 rows tied by text](bugs/hybrid-ties-ignore-vector.md)

@@ -11,7 +11,7 @@ Found by an independent tester of the clients (a model). A group had two further
 An independent tester of that fix (a model) found that a search grouped by an array then returned 1 of 5 groups. The rows with several values had been left out before the test
 of whether such rows merge groups. That test now comes first, which `fixed/weighted_hybrid_loses_array_groups.py` covers.
 
-**Limit.** With `weight` 0, a group can still [skip nearer rows](hybrid-group-skips-nearer-rows.md).
+With `weight` 0, a group could still [skip nearer rows](hybrid-group-skips-nearer-rows.md).
 
 **Cost.** A grouped search with `weight` 0 or 1 can need a further round.
 

@@ -128,11 +128,6 @@ impl Rank {
         }
     }
 
-    /// Returns whether the session's token names the row.
-    pub(crate) fn is_own(self) -> bool {
-        self.0 & 1 == 0
-    }
-
     /// Returns the distance by which the row is ranked.
     #[inline]
     pub fn get_distance(self) -> f64 {

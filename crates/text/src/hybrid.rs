@@ -2,8 +2,10 @@
 //!
 //! Each ranking contributes its best rows, with their scores scaled to at most 1. A row's fused score
 //! is the weighted sum, in which a ranking that lacks it counts as 0. Embeddings hardly represent
-//! codes such as order numbers, so a rare code in the query shifts the weight to the text.
+//! codes such as order numbers, so a rare code in the best text hit shifts the weight to the text.
 //! `journal/decisions/text/hybrid-ranking.md` has the measurements behind the constants.
+
+use crate::term_set::has_code_character;
 
 /// Multiplies the BM25 weight of a rare code, so that the other words of a sentence do not outweigh it.
 pub(crate) const RARE_CODE_BOOST: f32 = 4.0;
@@ -14,21 +16,19 @@ const MAX_RARE_CODE_MATCHES: usize = 20;
 const RARE_CODE_DIVISOR: usize = 10_000;
 const MIN_FUSED_HITS: usize = 40;
 /// The scaled score of the last row of a ranking, which must beat the rows that the ranking lacks.
-const MIN_SCALED_SCORE: f64 = 0.01;
+pub const MIN_SCALED_SCORE: f64 = 0.01;
 
 /// Returns whether `term`, which `match_count` of `document_count` documents have, identifies a few of them.
 pub(crate) fn is_rare_code(term: &str, match_count: usize, document_count: usize) -> bool {
     let max_match_count = MAX_RARE_CODE_MATCHES.max(document_count / RARE_CODE_DIVISOR);
     term.len() >= MIN_CODE_BYTES
-        && term
-            .bytes()
-            .any(|byte| byte.is_ascii_digit() || byte == b'_')
+        && has_code_character(term)
         && (1..=max_match_count).contains(&match_count)
 }
 
-/// Returns the text's share of the fused score, for a search that sets no `weight`. `coverage` is the
-/// best text score relative to that of a row with every query term. It is low if rows have only the
-/// common words of the query, and the scaling of scores would hide that.
+/// Returns the text's share of the fused score, for a search that sets no `weight`. Both parameters
+/// describe the best text hit. `coverage` is its score relative to that of a row with every query term.
+/// It is low if rows have only the common words of the query, and the scaling of scores would hide that.
 pub fn get_default_weight(has_rare_code: bool, coverage: f32) -> f32 {
     if has_rare_code {
         0.7

@@ -7,13 +7,62 @@ use tidegate_core::Result;
 use tidegate_core::limits::MAX_TEXT_QUERY_BYTES;
 use tidegate_core::validation::validate_range;
 
-use crate::NormalizedText;
+use crate::{NormalizedText, Term};
 
 /// The distinct terms of a string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TermSet {
     /// Ordered by [`get_sort_key`].
     terms: Vec<Box<str>>,
+    /// Distinct.
+    codes: Vec<Code>,
+}
+
+/// Words that digits or underscores join into pairs, such as `cve-2025-0167`. The fields have distinct
+/// indexes of terms.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(crate) struct Code {
+    pub words: Vec<usize>,
+    pub pairs: Vec<usize>,
+}
+
+/// Returns whether `term` has an ASCII digit or an underscore, which words of prose lack.
+pub(crate) fn has_code_character(term: &str) -> bool {
+    term.bytes()
+        .any(|byte| byte.is_ascii_digit() || byte == b'_')
+}
+
+/// Returns the codes among the `occurrences` of the sorted `terms`.
+fn list_codes(occurrences: &[Term<'_>], terms: &[&str]) -> Vec<Code> {
+    // A pair follows its second word, so a code is a word, and then words that alternate with pairs.
+    let is_joined = |index: usize| {
+        let term = occurrences.get(index);
+        term.is_some_and(|term| term.is_pair && has_code_character(term.text))
+    };
+    let (mut codes, mut start) = (Vec::new(), 0);
+    while start < occurrences.len() {
+        let mut end = start + 1;
+        while !occurrences[start].is_pair && is_joined(end + 1) {
+            end += 2;
+        }
+        if end > start + 1 {
+            let [words, pairs] = [false, true].map(|is_pair| {
+                let parts = occurrences[start..end].iter();
+                let mut indexes =
+                    Vec::from_iter(parts.filter(|part| part.is_pair == is_pair).map(|part| {
+                        terms.partition_point(|term| get_sort_key(term) < get_sort_key(part.text))
+                    }));
+                indexes.sort_unstable();
+                indexes.dedup();
+                indexes
+            });
+            codes.push(Code { words, pairs });
+        }
+        start = end;
+    }
+    codes.sort_unstable();
+    codes.dedup();
+    codes
 }
 
 /// Most terms differ in length, which is cheaper to compare than their text.
@@ -25,10 +74,12 @@ impl TermSet {
     /// Collects the terms of `text`.
     pub fn new(text: &str) -> Self {
         let text = NormalizedText::new(text);
-        let mut terms: Vec<_> = text.iter_terms().map(|term| term.text).collect();
+        let occurrences = Vec::from_iter(text.iter_terms());
+        let mut terms = Vec::from_iter(occurrences.iter().map(|term| term.text));
         terms.sort_unstable_by_key(|term| get_sort_key(term));
         terms.dedup();
         Self {
+            codes: list_codes(&occurrences, &terms),
             terms: terms.into_iter().map(Box::from).collect(),
         }
     }
@@ -51,6 +102,10 @@ impl TermSet {
     /// Iterates over the terms, shortest first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> {
         self.terms.iter().map(|term| &**term)
+    }
+
+    pub(crate) fn get_codes(&self) -> &[Code] {
+        &self.codes
     }
 
     /// Returns the number of terms.

@@ -41,9 +41,12 @@ fn find_hits(query: &Bm25Query<'_>, k: usize, key_divisor: u32) -> Vec<(u32, f32
     sink.hits
 }
 
-/// Draws words with Zipf-like frequencies.
+/// Draws words with Zipf-like frequencies, and joins some of them into codes.
 fn generate_text(random: &mut StdRng, word_count: usize) -> String {
-    let generate_word = |_| format!("w{} ", 3_000_f32.powf(random.random()) as u32);
+    let generate_word = |_| match random.random_ratio(1, 5) {
+        true => format!("c{}-", random.random_range(0..3)),
+        false => format!("w{} ", 3_000_f32.powf(random.random()) as u32),
+    };
     (0..word_count).map(generate_word).collect()
 }
 

@@ -4,7 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result, RowKey, Watermark};
 use tidegate_store::{Slot, TableView};
-use tidegate_text::hybrid::{count_fused_hits, scale_score};
+use tidegate_text::hybrid::{MIN_SCALED_SCORE, count_fused_hits, scale_score};
 
 use super::SearchQuery;
 use super::text::list_own_slots;
@@ -66,38 +66,98 @@ pub(super) fn extend_ranking(ranking: &mut Ranking, mut hits: Ranking, scale: Sc
     ranking.sort_unstable();
 }
 
-/// Returns the `query.k` rows with the best fused score, of which the text has the share `text_weight`.
-/// With `grouping`, it returns all rows of both rankings.
-pub(super) fn fuse_rankings(
+/// Maps the scores of one ranking to their share of a fused score.
+struct ScoreRange {
+    scale: ScoreScale,
+    best: f32,
+    /// A row that scores worse gets nothing.
+    worst: f32,
+    weight: f32,
+}
+
+impl ScoreRange {
+    fn new(hits: &Ranking, scale: ScoreScale, weight: f32) -> Option<Self> {
+        let get_score = |hit: &Ranked<Slot, Slot>| scale.to_score(hit.rank.get_distance());
+        Some(Self {
+            scale,
+            best: get_score(hits.first()?),
+            worst: get_score(hits.last()?),
+            weight,
+        })
+    }
+
+    fn compute_share(&self, rank: Rank) -> f64 {
+        let score = self.scale.to_score(rank.get_distance());
+        if !self.scale.is_within(score, self.worst) {
+            return 0.0;
+        }
+        f64::from(self.weight) * scale_score(score, self.best, self.worst).min(1.0)
+    }
+}
+
+/// The rows that each ranking contributes to a hybrid search.
+pub(super) struct Rankings {
+    pub vector: Ranking,
+    pub text: Ranking,
+}
+
+/// The fused score as a function of a row's two scores.
+pub(super) struct Fusion {
+    /// Absent for an empty ranking.
+    vector: Option<ScoreRange>,
+    text: Option<ScoreRange>,
+}
+
+impl Fusion {
+    /// Scales by the best and the last rows of the `rankings` of a search for `k` hits.
+    pub fn new(rankings: &Rankings, vector_scale: ScoreScale, k: usize, text_weight: f32) -> Self {
+        let mut text = ScoreRange::new(&rankings.text, ScoreScale::Similarity, text_weight);
+        // If the text ranking has every row with a term, all others score 0.
+        if let Some(text) = &mut text
+            && rankings.text.len() < count_fused_hits(k)
+        {
+            text.worst = 0.0;
+        }
+        let vector = ScoreRange::new(&rankings.vector, vector_scale, 1.0 - text_weight);
+        Self { vector, text }
+    }
+
+    /// Returns a lower bound of the positive fused scores.
+    pub fn compute_min_score(&self) -> f32 {
+        let weights = self
+            .vector
+            .iter()
+            .chain(&self.text)
+            .map(|range| range.weight);
+        let min_weight = weights.filter(|&weight| weight > 0.0).fold(1.0, f32::min);
+        min_weight * MIN_SCALED_SCORE as f32
+    }
+
+    /// Returns the fused score of each row of `rankings`.
+    pub fn compute_scores(&self, rankings: &Rankings) -> FxHashMap<Slot, f64> {
+        let mut scores = FxHashMap::default();
+        for (range, hits) in [
+            (&self.vector, &rankings.vector),
+            (&self.text, &rankings.text),
+        ] {
+            for hit in hits {
+                let share = range.as_ref().map(|range| range.compute_share(hit.rank));
+                *scores.entry(hit.item).or_default() += share.unwrap_or(0.0);
+            }
+        }
+        scores
+    }
+}
+
+/// Returns the `query.k` rows with the best fused `scores`, or with `grouping` all of them.
+pub(super) fn rank_fused_scores(
     query: &SearchQuery<'_>,
     table: TableView<'_>,
-    vector_hits: &Ranking,
-    text_hits: &Ranking,
-    text_weight: f32,
+    scores: FxHashMap<Slot, f64>,
 ) -> Ranking {
-    let mut fused_scores = FxHashMap::<Slot, f64>::default();
-    let mut add_ranking = |hits: &Ranking, scale: ScoreScale, weight: f32, worst: Option<f32>| {
-        let get_score = |index: usize| scale.to_score(hits[index].rank.get_distance());
-        for (index, hit) in hits.iter().enumerate() {
-            let worst = worst.unwrap_or_else(|| get_score(hits.len() - 1));
-            let scaled_score = scale_score(get_score(index), get_score(0), worst);
-            *fused_scores.entry(hit.item).or_default() += f64::from(weight) * scaled_score;
-        }
-    };
-    let vector_scale = table.get_collection().settings.metric.into();
-    add_ranking(vector_hits, vector_scale, 1.0 - text_weight, None);
-    // If the text ranking has every row with a term, all others score 0.
-    let worst_text_score = (text_hits.len() < count_fused_hits(query.k)).then_some(0.0);
-    add_ranking(
-        text_hits,
-        ScoreScale::Similarity,
-        text_weight,
-        worst_text_score,
-    );
-
-    let limit = query.grouping.map_or(query.k, |_| fused_scores.len());
+    let limit = query.grouping.map_or(query.k, |_| scores.len());
     let (own_slots, mut collector) = (list_own_slots(query, table), Collector::new(limit));
-    for (slot, score) in fused_scores {
+    for (slot, score) in scores {
         let rank = Rank::from_score(
             ScoreScale::Similarity,
             score as f32,

@@ -6,30 +6,36 @@ use tidegate_core::Result;
 use tidegate_core::preemption::yield_thread;
 use tidegate_filter::GroupValues;
 use tidegate_store::{Slot, TableView};
-use tidegate_text::hybrid::count_fused_hits;
 
 use super::SearchQuery;
-use super::text::get_score;
 use super::view::Ranking;
 use crate::collector::Ranked;
 use crate::grouping::{GroupedSearch, add_group_filter};
+
+/// The rows among which a hybrid search has found its groups.
+pub(super) struct BestRows {
+    pub hits: Ranking,
+    /// The further `hits` only start groups. The rankings may have omitted better members, which a later
+    /// round finds.
+    pub certain_count: usize,
+}
 
 /// Answers `query` with `rank_rows`, which answers searches without `grouping`. `best_rows` replace the
 /// rounds that find the groups, unless rows with several values merge them into fewer than `query.k`.
 pub(super) fn rank_groups(
     query: &SearchQuery<'_>,
     table: TableView<'_>,
-    mut best_rows: Option<Ranking>,
+    mut best_rows: Option<BestRows>,
     mut rank_rows: impl FnMut(&SearchQuery<'_>) -> Result<Ranking>,
 ) -> Result<Ranking> {
     let Some(grouping) = query.grouping else {
-        return best_rows.map_or_else(|| rank_rows(query), Ok);
+        return best_rows.map_or_else(|| rank_rows(query), |rows| Ok(rows.hits));
     };
     let (mut search, mut round) = GroupedSearch::start(query, grouping);
     loop {
-        let is_given = best_rows.is_some();
+        let certain_count = best_rows.as_ref().map(|rows| rows.certain_count);
         let hits = match best_rows.take() {
-            Some(hits) => hits,
+            Some(rows) => rows.hits,
             None => {
                 let filter = add_group_filter(query.filter, &round.group_filter)?;
                 rank_rows(&SearchQuery {
@@ -46,11 +52,11 @@ pub(super) fn rank_groups(
             (hit, row.attributes.list_group_values(grouping.attribute))
         };
         let mut hits = Vec::from_iter(hits.into_iter().map(add_values));
-        if is_given {
+        if let Some(certain_count) = certain_count {
             if hits.iter().all(|(_, values)| values.len() <= 1) {
                 search.skip_discovery();
             }
-            remove_unscored_members(query.k, &mut hits);
+            remove_uncertain_members(&mut hits, certain_count);
         }
         match search.finish_round(hits) {
             Some(next) => round = next,
@@ -60,17 +66,21 @@ pub(super) fn rank_groups(
     }
 }
 
-/// Removes the fused `hits` that only a ranking of weight 0 has, if their group has a row with a positive
-/// score. The other ranking may have omitted better rows of that group, which a later round finds.
-fn remove_unscored_members(k: usize, hits: &mut Vec<(Ranked<Slot, Slot>, GroupValues)>) {
-    let scored_count = hits.partition_point(|(hit, _)| get_score(hit) > 0.0);
-    // A shorter ranking has omitted no row.
-    if scored_count < count_fused_hits(k) {
+/// Removes each of `hits` after the first `certain_count` that belongs to the group of a better one.
+fn remove_uncertain_members(
+    hits: &mut Vec<(Ranked<Slot, Slot>, GroupValues)>,
+    certain_count: usize,
+) {
+    if hits.len() <= certain_count {
         return;
     }
-    let scored_values = hits[..scored_count].iter().flat_map(|(_, values)| values);
-    let keys = HashSet::<_>::from_iter(scored_values.map(|value| value.key.clone()));
-    hits.retain(|(hit, values)| {
-        get_score(hit) > 0.0 || !values.iter().any(|value| keys.contains(&value.key))
+    let (mut keys, mut hit_count) = (HashSet::new(), 0);
+    hits.retain(|(_, values)| {
+        let is_member = values.iter().any(|value| keys.contains(&value.key));
+        if !is_member {
+            keys.extend(values.first().map(|value| value.key.clone()));
+        }
+        hit_count += 1;
+        hit_count <= certain_count || !is_member
     });
 }

@@ -5,6 +5,7 @@ mod exact;
 mod filtered;
 mod fusion;
 mod groups;
+mod hybrid;
 mod match_count;
 mod open;
 mod parallel;

@@ -2,16 +2,14 @@
 
 use std::sync::Arc;
 
-use tidegate_core::limits::MAX_K;
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::quote;
-use tidegate_core::{Error, ErrorCode, Result, RowKey};
+use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_filter::{Filter, Scope};
-use tidegate_store::{Row, Slot, TableView};
+use tidegate_store::{Slot, TableView};
 use tidegate_text::{Bm25Query, HitSink, TermSet, TextReader, hybrid};
 
 use super::count::MIN_PARALLEL_COUNT;
-use super::fusion::{extend_ranking, fuse_rankings, has_tied_end, list_missing_slots};
 use super::groups::rank_groups;
 use super::view::Ranking;
 use super::{ReadView, SearchQuery};
@@ -35,8 +33,6 @@ const BITS_PER_TESTED_ROW: f32 = 200.0;
 const OFFERED_ROWS_PER_HIT: f32 = 10.0;
 /// A search that reads rows yields its thread after this many bytes of attributes.
 const YIELD_INTERVAL_BYTES: usize = 32 << 10;
-/// Each search for the rows that tie by text asks for this many times the rows of the previous one.
-const TIE_GROWTH_FACTOR: usize = 8;
 
 /// The text of a search.
 #[derive(Clone, Debug)]
@@ -116,121 +112,20 @@ impl ReadView {
             None => index.open_reader(table)?,
             Some(scope) => self.open_scoped_reader(index, scope, table)?,
         };
-        let Some(vector_part) = query.get_vector_part() else {
-            let bm25 = Bm25Query::new(&reader, &text.terms);
-            return rank_groups(query, table, None, |round| {
-                Ok(self.rank_by_bm25(round, &bm25, &index.structure, table))
-            });
+        let vector_part = query.get_vector_part();
+        let search = TextSearch {
+            view: self,
+            table,
+            index: &index.structure,
+            bm25: match vector_part {
+                None => Bm25Query::new(&reader, &text.terms),
+                Some(_) => Bm25Query::with_boosted_codes(&reader, &text.terms),
+            },
         };
-        let vector_hits = self.rank_by_vector(&vector_part, table)?;
-        let bm25 = Bm25Query::with_boosted_codes(&reader, &text.terms);
-        let find_text_hits = |query: &SearchQuery<'_>, k: usize| {
-            self.rank_by_bm25(&SearchQuery { k, ..*query }, &bm25, &index.structure, table)
-        };
-        // Also returns the best score at which a round has omitted tied rows.
-        let rank_by_bm25 = |query: &SearchQuery<'_>| {
-            let mut tied_score = None;
-            let hits = rank_groups(query, table, None, |round| {
-                let mut hits = find_text_hits(round, round.k + 1);
-                if hits.len() > round.k && has_tied_end(&hits, ScoreScale::Similarity) {
-                    tied_score.get_or_insert(get_score(&hits[round.k]));
-                }
-                hits.truncate(round.k);
-                Ok(hits)
-            })?;
-            Ok::<_, Error>((hits, tied_score))
-        };
-        // Returns the rows that reach `min_score`: all for an exact search, else up to `MAX_K`.
-        let list_tied_hits = |query: &SearchQuery<'_>, min_score: f32| {
-            let mut k = MAX_K;
-            loop {
-                let mut hits = find_text_hits(query, k);
-                hits.retain(|hit| get_score(hit) >= min_score);
-                if hits.len() < k || !query.is_exact {
-                    return hits;
-                }
-                k *= TIE_GROWTH_FACTOR;
-            }
-        };
-        let (text_hits, tied_score) = rank_by_bm25(&vector_part)?;
-        let coverage =
-            (text_hits.first()).map_or(0.0, |best| bm25.compute_coverage(get_score(best)));
-        let weight = text
-            .weight
-            .unwrap_or(hybrid::get_default_weight(bm25.has_rare_code(), coverage));
-        let fuse_hits = |query: &SearchQuery<'_>,
-                         mut vector_hits: Ranking,
-                         mut text_hits: Ranking,
-                         tied_score: Option<f32>| {
-            let scale = ScoreScale::from(table.get_collection().settings.metric);
-            // Each round of a grouped ranking can omit rows that are as good as those of a later one.
-            let has_later_rounds = vector_hits.len() > hybrid::count_fused_hits(query.k);
-            let has_vector_tie = has_later_rounds || has_tied_end(&vector_hits, scale);
-            // A ranking has only some of the rows that tie with its last one.
-            if let Some(tied_score) = tied_score {
-                if has_vector_tie {
-                    // Both rankings can lack the same row.
-                    let others = list_tied_hits(query, tied_score);
-                    extend_ranking(&mut text_hits, others, ScoreScale::Similarity);
-                }
-                let slots = list_missing_slots(&vector_hits, &text_hits);
-                let others = score_texts(slots, &bm25, &index.structure, table)?;
-                extend_ranking(&mut text_hits, others, ScoreScale::Similarity);
-            }
-            if has_vector_tie {
-                let slots = list_missing_slots(&text_hits, &vector_hits);
-                let others = slots
-                    .chunks(MAX_K)
-                    .map(|slots| self.score_vectors(slots, &vector_part, table));
-                let others = others.collect::<Result<Vec<_>>>()?.concat();
-                extend_ranking(&mut vector_hits, others, scale);
-            }
-            Ok::<_, Error>(fuse_rankings(
-                query,
-                table,
-                &vector_hits,
-                &text_hits,
-                weight,
-            ))
-        };
-        let hits = fuse_hits(query, vector_hits, text_hits, tied_score)?;
-        // The rows that fill a group are in neither ranking. Each round fuses rankings of its own,
-        // and scales their scores into a range below those of the earlier rounds.
-        let min_score = (hits.iter().map(get_score)).rfind(|&score| score > 0.0);
-        let mut divisor = 1.0;
-        rank_groups(query, table, Some(hits), |round| {
-            let part = round.get_vector_part().expect("the search has a vector");
-            let vector_hits = self.find_nearest_rows(&part, table)?;
-            let (text_hits, tied_score) = rank_by_bm25(&part)?;
-            let mut hits = fuse_hits(round, vector_hits, text_hits, tied_score)?;
-            divisor += 1.0;
-            for hit in hits.iter_mut().filter(|hit| get_score(hit) > 0.0) {
-                let score = min_score.unwrap_or(0.0) / (divisor + 1.0 - get_score(hit));
-                hit.rank = Rank::from_score(ScoreScale::Similarity, score, hit.rank.is_own());
-            }
-            Ok(hits)
-        })
-    }
-
-    /// Ranks the visible rows in `slots`, at most [`MAX_K`], by their distance from the vector of `query`.
-    fn score_vectors(
-        &self,
-        slots: &[Slot],
-        query: &SearchQuery<'_>,
-        table: TableView<'_>,
-    ) -> Result<Ranking> {
-        yield_thread()?;
-        let rows = table.read_rows(slots.iter().copied());
-        let keys = Vec::from_iter(rows.map(|(_, row)| RowKey::from_id(row.id)));
-        let query = SearchQuery {
-            k: slots.len(),
-            own_rows: &keys,
-            is_own_rows_only: true,
-            is_secondary: true,
-            grouping: None,
-            ..*query
-        };
-        self.find_nearest_rows(&query, table)
+        match vector_part {
+            None => rank_groups(query, table, None, |round| Ok(search.rank_by_bm25(round))),
+            Some(vector_part) => search.rank_hybrid(query, &vector_part, text.weight),
+        }
     }
 
     /// Returns a reader whose statistics reveal nothing about the rows outside of `scope`.
@@ -277,15 +172,45 @@ impl ReadView {
                 .with_retry_after_ms(1)
             })
     }
+}
 
-    /// Returns the best `query.k` rows among those that have a term of `bm25`.
-    fn rank_by_bm25(
-        &self,
-        query: &SearchQuery<'_>,
-        bm25: &Bm25Query<'_>,
-        index: &ManagedTextIndex,
-        table: TableView<'_>,
-    ) -> Ranking {
+/// The text part of one search, which its rounds share.
+pub(super) struct TextSearch<'a> {
+    pub view: &'a ReadView,
+    pub table: TableView<'a>,
+    index: &'a ManagedTextIndex,
+    pub bm25: Bm25Query<'a>,
+}
+
+impl TextSearch<'_> {
+    /// Returns whether the visible row in `slot` has a term of the query that is a rare code.
+    pub fn has_rare_code(&self, slot: Slot) -> bool {
+        self.bm25.has_rare_code() && {
+            let row = self.table.get_row(slot).expect("the row is visible");
+            let document = self.index.tokenize_row(&row.attributes.read());
+            self.bm25.is_rare_code_in(&document)
+        }
+    }
+
+    /// Returns those of the visible rows in `slots` that have a query term, in no particular order.
+    pub fn score_texts(&self, slots: Vec<Slot>) -> Result<Ranking> {
+        let mut hits = Vec::new();
+        for (slot, row) in self.table.read_rows_with_attributes(slots.into_iter()) {
+            yield_thread()?;
+            let document = self.index.tokenize_row(&row.attributes.read());
+            let score = self.bm25.score_document(&document);
+            hits.extend((score > 0.0).then(|| Ranked {
+                rank: Rank::from_score(ScoreScale::Similarity, score, false),
+                key: slot,
+                item: slot,
+            }));
+        }
+        Ok(hits)
+    }
+
+    /// Returns the best `query.k` rows among those that have a query term.
+    pub fn rank_by_bm25(&self, query: &SearchQuery<'_>) -> Ranking {
+        let (table, bm25, index) = (self.table, &self.bm25, self.index);
         let mut hits = TextHits {
             table,
             filter: query.filter.filter(|filter| !filter.is_empty()),
@@ -296,7 +221,7 @@ impl ReadView {
             read_bytes: 0,
             is_cancelled: false,
         };
-        let reader = hits.filter.and_then(|_| self.read_attributes());
+        let reader = hits.filter.and_then(|_| self.view.read_attributes());
         if let Some((filter, reader)) = hits.filter.zip(reader) {
             let candidates = reader.select(filter);
             let (candidate_count, posting_count) =
@@ -329,28 +254,6 @@ impl ReadView {
 /// Returns the BM25 score or the fused score of `hit`.
 pub(super) fn get_score(hit: &Ranked<Slot, Slot>) -> f32 {
     ScoreScale::Similarity.to_score(hit.rank.get_distance())
-}
-
-/// Returns the visible rows in `slots` with their BM25 scores, in no particular order.
-fn score_texts(
-    slots: Vec<Slot>,
-    bm25: &Bm25Query<'_>,
-    index: &ManagedTextIndex,
-    table: TableView<'_>,
-) -> Result<Ranking> {
-    let score_row = |(slot, row): (Slot, Row<'_>)| {
-        yield_thread()?;
-        let score = bm25.score_document(&index.tokenize_row(&row.attributes.read()));
-        Ok(Ranked {
-            rank: Rank::from_score(ScoreScale::Similarity, score, false),
-            key: slot,
-            item: slot,
-        })
-    };
-    table
-        .read_rows_with_attributes(slots.into_iter())
-        .map(score_row)
-        .collect()
 }
 
 /// Returns the slots of the rows that the session's token names.

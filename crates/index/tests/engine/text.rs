@@ -406,3 +406,57 @@ fn a_hybrid_search_grouped_by_an_array_returns_k_groups() {
     let ids = Vec::from_iter(view.search(&query).unwrap().map(|hit| hit.id));
     assert_eq!(ids, ["5", "100", "101"]);
 }
+
+#[test]
+fn a_grouped_hybrid_search_with_one_weighted_ranking_selects_the_rows_of_that_ranking() {
+    let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::L2);
+    set_text_attributes(&mut fixture, &["body"]);
+    let rng = &mut StdRng::seed_from_u64(1);
+    // No two rows tie by text. A few groups have most rows, so that a ranking needs several rounds.
+    let rows = Vec::from_iter((0..800).map(|number| {
+        let padding = " x".repeat(number as usize);
+        let groups = [2, 4, 8].map(|skew| (12.0 * rng.random::<f32>().powi(8 * skew)) as u32);
+        let [first, second, third] = groups;
+        let attributes =
+            format!(r#"{{"body":"refund{padding}","a":{first},"b":{second},"c":{third}}}"#);
+        create_row(number, attributes)
+    }));
+    fixture.load(&rows);
+    let view = open_text_view(&fixture);
+    let list_numbers = |query: &SearchQuery<'_>| {
+        let mut numbers = search_numbers(&view, query);
+        numbers.sort_unstable();
+        numbers
+    };
+    let [without_text, with_text] =
+        [0.0, 1.0].map(|weight| TextQuery::parse("refund", Some(weight)).unwrap());
+    for index in 0..60 {
+        let vector = generate_vector(1_000 + index);
+        let attribute = &GroupAttribute::parse(["a", "b", "c"][index as usize % 3]).unwrap();
+        let vector_query = SearchQuery {
+            grouping: Some(Grouping {
+                attribute,
+                size: rng.random_range(1..6),
+                is_fused: false,
+            }),
+            is_exact: true,
+            ..build_query(&vector, rng.random_range(1..12))
+        };
+        let text_query = SearchQuery {
+            vector: &[],
+            text: Some(&with_text),
+            ..vector_query
+        };
+        for (text, single_query) in [(&without_text, vector_query), (&with_text, text_query)] {
+            let query = SearchQuery {
+                text: Some(text),
+                ..vector_query
+            };
+            assert_eq!(
+                list_numbers(&query),
+                list_numbers(&single_query),
+                "{query:?}"
+            );
+        }
+    }
+}

@@ -269,6 +269,94 @@ async fn text_with_a_vector_fuses_both_rankings() {
     .await;
 }
 
+/// Writes a row for each of `attributes`. The higher its index, the further its vector is from `[1, 0]`.
+async fn write_indexed_rows(node: &TestNode, attributes: impl Iterator<Item = Value>) {
+    let upserts = Vec::from_iter((0_u16..).zip(attributes).map(|(index, attributes)| {
+        let angle = f32::from(index) / 500.0;
+        json!({"id": index.to_string(), "vector": [angle.cos(), angle.sin()], "attributes": attributes})
+    }));
+    let reply = node.post(WRITE, json!({"upserts": upserts}));
+    reply.await.expect_success();
+    set_text_attributes(node, &["body"]).await;
+}
+
+#[tokio::test]
+async fn a_group_of_a_hybrid_search_has_the_rows_between_the_rounds_of_a_ranking() {
+    check_each_topology(async |node| {
+        // Only a later round of the vector ranking finds the group "c".
+        let create_attributes = |index| match index {
+            3 | 500 | 501 => json!({"group": "b", "body": "hello"}),
+            800 | 801 => json!({"group": "b", "body": "refund"}),
+            999 => json!({"group": "c", "body": "hello"}),
+            _ => json!({"group": "a", "body": "hello"}),
+        };
+        write_indexed_rows(node, (0..1_000).map(create_attributes)).await;
+        for weight in [0.0, 0.001] {
+            let search = json!({
+                "vector": [1, 0], "text": {"query": "refund", "weight": weight},
+                "k": 3, "group_by": "group", "group_size": 3, "exact": true,
+            });
+            let expected_ids = ["0", "1", "2", "3", "500", "501", "999"];
+            assert_eq!(search_ids(node, search).await, expected_ids, "{weight}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_code_that_no_hit_has_does_not_raise_the_weight_of_the_text() {
+    check_each_topology(async |node| {
+        let query = "refund for the order ORD-88213";
+        let create_attributes = |index: usize| match index {
+            0 => json!({"team": "shipping", "body": query}),
+            1..100 => json!({"team": "billing", "body": "hello"}),
+            _ => json!({"team": "billing", "body": format!("for the{}", " x".repeat(index - 100))}),
+        };
+        write_indexed_rows(node, (0..200).map(create_attributes)).await;
+        for mut search in [
+            json!({"id": "0"}),
+            json!({"vector": [1, 0], "filter": {"team": "billing"}}),
+        ] {
+            (search["text"], search["k"]) = (json!({"query": query}), json!(3));
+            assert_eq!(search_ids(node, search).await, ["1", "2", "3"]);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_long_row_with_a_whole_code_outranks_short_rows_with_its_parts() {
+    check_each_topology(async |node| {
+        let padding = " word".repeat(2_000);
+        let create_attributes = |index: usize| {
+            let body = match index {
+                0..50 => format!("Fix CVE-2025-{}", 1_000 + index),
+                50..100 => "Sent 2024-01-15".to_owned(),
+                100..150 => "Sent 2025-01-16".to_owned(),
+                150..200 => "INV-88213".to_owned(),
+                997 => format!("CVE-2025-0167{padding}"),
+                998 => format!("2025-01-15{padding}"),
+                999 => format!("ORD-88213{padding}"),
+                _ => "hello".to_owned(),
+            };
+            json!({"body": body})
+        };
+        write_indexed_rows(node, (0..1_000).map(create_attributes)).await;
+        for (query, expected_id) in [
+            ("CVE-2025-0167", "997"),
+            ("what is cve-2025-0167?", "997"),
+            ("2025-01-15", "998"),
+            ("ORD-88213", "999"),
+        ] {
+            let mut search = json!({"text": {"query": query}, "k": 1});
+            assert_eq!(search_ids(node, search.clone()).await, [expected_id]);
+            (search["vector"], search["text"]["weight"]) = (json!([1, 0]), json!(0.9));
+            assert_eq!(search_ids(node, search).await, [expected_id]);
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn invalid_text_searches_are_refused() {
     let node = TestNode::start().await;

@@ -7,11 +7,15 @@
 //! impact = frequency / (frequency + K1 · (1 − B + B · length / mean length))
 //! ```
 //!
+//! A code such as `cve-2025-0167` has several terms, and a short document with some of them would beat
+//! a long one with all. So a document that has all terms of a code also gets the sum of their weights,
+//! which is more than any document can get for them.
+//!
 //! The reader decides which documents the statistics count. See
 //! [`open_live_reader`](super::TextIndex::open_live_reader).
 
 use super::document::hash_term;
-use super::max_score::{SegmentSearch, WindowScores};
+use super::max_score::{CodeCursors, SegmentSearch, WindowScores};
 use super::postings::{Cursor, END_ORDINAL, PostingList};
 use super::{Document, TextReader};
 use crate::TermSet;
@@ -63,6 +67,8 @@ pub trait HitSink {
 pub(super) struct TermScorer {
     /// In units.
     weight: f32,
+    /// The units of every document with the term.
+    base_units: u32,
     impacts: ImpactFunction,
 }
 
@@ -70,7 +76,7 @@ impl TermScorer {
     /// Returns at least one unit, so that every document with a term has a positive score.
     #[inline]
     pub fn convert_impact(self, impact: f32) -> u32 {
-        (self.weight * impact) as u32 + 1
+        (self.weight * impact) as u32 + self.base_units
     }
 
     #[inline]
@@ -83,6 +89,16 @@ struct QueryTerm {
     hash: u64,
     match_count: usize,
     weight: f32,
+    is_rare_code: bool,
+    /// The bonuses of the codes whose rarest pair this is.
+    bonus_units: u32,
+}
+
+/// The rarest pair of a code carries its bonus. A document that lacks another pair loses it again.
+struct CodeBonus {
+    /// Indexes of terms, the rarest first.
+    pairs: Vec<usize>,
+    units: u32,
 }
 
 /// A query with the statistics and the postings of its terms.
@@ -96,7 +112,8 @@ pub struct Bm25Query<'a> {
     impacts: ImpactFunction,
     /// The score of one unit, which is a power of two.
     unit_score: f32,
-    has_rare_code: bool,
+    /// Of the codes with several pairs.
+    code_bonuses: Vec<CodeBonus>,
 }
 
 impl<'a> Bm25Query<'a> {
@@ -115,6 +132,8 @@ impl<'a> Bm25Query<'a> {
             hash: hash_term(reader.hash_seed, text),
             match_count: 0,
             weight: 0.0,
+            is_rare_code: false,
+            bonus_units: 0,
         }));
         let (mut document_count, mut total_length) = (0, 0);
         let (mut lists, mut tail_matches) = (Vec::new(), Vec::new());
@@ -147,31 +166,48 @@ impl<'a> Bm25Query<'a> {
             }
         }
         tail_matches.dedup();
-        let mut has_rare_code = false;
         for (term, text) in query_terms.iter_mut().zip(terms.iter()) {
             let ratio = (document_count as f64 + 1.0) / (term.match_count as f64 + 0.5);
             term.weight = (K1 + 1.0) * ratio.ln() as f32;
-            if is_rare_code(text, term.match_count, document_count) {
+            term.is_rare_code = is_rare_code(text, term.match_count, document_count);
+            if term.is_rare_code {
                 term.weight *= code_boost;
-                has_rare_code = true;
             }
         }
+        let bonuses = Vec::from_iter(terms.get_codes().iter().map(|code| {
+            let indexes = code.words.iter().chain(&code.pairs);
+            indexes.map(|&index| query_terms[index].weight).sum::<f32>()
+        }));
+        let weights = query_terms.iter().map(|term| &term.weight);
         // Every score is below 2^24 units, so float32 represents it exactly.
-        let total_weight: f32 = query_terms.iter().map(|term| term.weight).sum();
+        let unit_score = (weights.chain(&bonuses).sum::<f32>().log2().ceil() - 23.0).exp2();
+        let mut code_bonuses = Vec::new();
+        for (code, bonus) in terms.get_codes().iter().zip(bonuses) {
+            let (mut pairs, units) = (code.pairs.clone(), (bonus / unit_score) as u32);
+            pairs.sort_by_key(|&index| query_terms[index].match_count);
+            query_terms[pairs[0]].bonus_units += units;
+            code_bonuses.extend((pairs.len() > 1).then_some(CodeBonus { pairs, units }));
+        }
         Self {
             reader,
             terms: query_terms,
             lists,
-            has_rare_code,
+            code_bonuses,
             tail_matches,
             impacts: ImpactFunction::new(total_length, document_count),
-            unit_score: (total_weight.log2().ceil() - 23.0).exp2(),
+            unit_score,
         }
     }
 
     /// Returns whether a term is a code that few documents have.
     pub fn has_rare_code(&self) -> bool {
-        self.has_rare_code
+        self.terms.iter().any(|term| term.is_rare_code)
+    }
+
+    /// Returns whether `document` has such a term.
+    pub fn is_rare_code_in(&self, document: &Document) -> bool {
+        let mut codes = self.terms.iter().filter(|term| term.is_rare_code);
+        codes.any(|term| document.find_frequency(term.hash).is_some())
     }
 
     /// Returns `score` relative to that of a document of mean length that has each term once.
@@ -195,7 +231,11 @@ impl<'a> Bm25Query<'a> {
                     .compute_units(frequency, document.length),
             )
         });
-        units.sum::<u32>() as f32 * self.unit_score
+        let has_term = |&index: &usize| document.find_frequency(self.terms[index].hash).is_some();
+        let lost_units = (self.code_bonuses.iter())
+            .filter(|code| has_term(&code.pairs[0]) && !code.pairs.iter().all(has_term))
+            .map(|code| code.units);
+        (units.sum::<u32>() - lost_units.sum::<u32>()) as f32 * self.unit_score
     }
 
     /// Offers `sink` every allowed document that has a query term and exceeds its threshold.
@@ -213,7 +253,18 @@ impl<'a> Bm25Query<'a> {
             let terms = lists
                 .iter()
                 .map(|&(_, term_index, list)| (self.get_scorer(&self.terms[term_index]), list));
-            search.run(terms, &mut window, sink);
+            let codes = self.code_bonuses.iter().filter_map(|code| {
+                let find_list = |&index: &usize| segment.find_list(self.terms[index].hash);
+                let (rarest_pair, other_pairs) = code.pairs.split_first()?;
+                Some(CodeCursors {
+                    rarest_pair: Cursor::new(find_list(rarest_pair)?),
+                    other_pairs: (other_pairs.iter())
+                        .map(|pair| find_list(pair).map(Cursor::new))
+                        .collect(),
+                    bonus_units: code.units,
+                })
+            });
+            search.run(terms, &mut Vec::from_iter(codes), &mut window, sink);
         }
         for &index in &self.tail_matches {
             let (key, document) = &self.reader.tail[index];
@@ -227,6 +278,7 @@ impl<'a> Bm25Query<'a> {
     fn get_scorer(&self, term: &QueryTerm) -> TermScorer {
         TermScorer {
             weight: term.weight / self.unit_score,
+            base_units: 1 + term.bonus_units,
             impacts: self.impacts,
         }
     }

@@ -34,6 +34,24 @@ struct TermState {
     window_bound: u32,
 }
 
+/// The postings of a code with several pairs, of which the rarest carries the bonus of the whole code.
+pub(super) struct CodeCursors<'a> {
+    pub rarest_pair: Cursor<'a>,
+    /// Absent if the segment lacks one of them.
+    pub other_pairs: Option<Vec<Cursor<'a>>>,
+    pub bonus_units: u32,
+}
+
+impl CodeCursors<'_> {
+    /// Returns the bonus if the document has the rarest pair without the whole code, and otherwise 0.
+    fn find_excess_units(&mut self, ordinal: u32) -> u32 {
+        let has_pair = |cursor: &mut Cursor<'_>| cursor.seek(ordinal) == ordinal;
+        let is_partial = has_pair(&mut self.rarest_pair)
+            && !(self.other_pairs.as_mut()).is_some_and(|pairs| pairs.iter_mut().all(has_pair));
+        if is_partial { self.bonus_units } else { 0 }
+    }
+}
+
 pub(super) struct SegmentSearch<'a> {
     pub segment: &'a Segment,
     /// Converts the segment's impact bounds to the mean length of the query.
@@ -45,6 +63,7 @@ impl<'a> SegmentSearch<'a> {
     pub fn run(
         &self,
         lists: impl Iterator<Item = (TermScorer, PostingList<'a>)> + Clone,
+        codes: &mut [CodeCursors<'a>],
         window: &mut WindowScores,
         sink: &mut impl HitSink,
     ) {
@@ -105,7 +124,10 @@ impl<'a> SegmentSearch<'a> {
                 let cursor = &mut cursors[term.cursor_index];
                 self.add_optional_term(term.scorer, cursor, threshold - optional_bound, candidates);
             }
-            for (ordinal, units) in candidates.drain(..) {
+            for (ordinal, mut units) in candidates.drain(..) {
+                for code in &mut *codes {
+                    units -= code.find_excess_units(ordinal);
+                }
                 if let Some(key) = self.segment.get_live_key(ordinal) {
                     sink.submit_hit(key, units as f32 * self.unit_score);
                 }
