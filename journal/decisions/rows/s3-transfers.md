@@ -15,6 +15,7 @@ A complete backup was reported as failed if its state could not be deleted. SIGT
 
 **Retries.** A larger `RetryConfig` was the first idea. The library signs a request once for all its attempts, so it advises under 5 minutes, and it does not retry `400 RequestTimeout`.
 The command now has one loop around whole calls, including the response's body, for 30 minutes. Meanwhile a restore keeps its staging collections alive, and a backup whose node has dropped the dump continues with a new segment.
+Both passed an outage of 200 s. A backup used to end after 20 segments, which hours of such waits or a slow link could reach. Now only attempts that do not reduce the remaining rows count.
 
 **Timeouts.** One value cannot suit a `HEAD` and a part of 320 MiB on an unknown link. A timeout between two bytes would, but `reqwest`'s read timeout includes the whole upload, and the library's request body cannot be observed.
 So an attempt gets 20 s or four times the latency of the previous part or range, and twice as long after each timeout. A slow link wastes attempts only on its first parts.

@@ -45,8 +45,8 @@ const OLDEST_FORMAT_VERSION: u32 = 1;
 
 /// The state for `--resume` is saved whenever the backup has doubled, from this size on.
 const MIN_SAVE_INTERVAL_BYTES: u64 = 4 << 20;
-/// Bounds the listings that repeated failures add to a backup.
-const MAX_SEGMENT_COUNT: usize = 20;
+/// Ends a backup whose failures, or the cluster's writes, outpace it.
+const MAX_ATTEMPTS_WITHOUT_PROGRESS: usize = 20;
 /// An interrupted backup waits this long for a node.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
@@ -265,9 +265,17 @@ impl BackupWriter {
     ) -> Result<DumpHeader> {
         (cluster.runtime).spawn(refresh_members(cluster.client.clone()));
         let mut dump = Dump::open(cluster, &cluster.urls, &self.create_request())?;
-        for _ in 1..MAX_SEGMENT_COUNT {
+        let (mut min_row_count, mut attempt_count) = (u64::MAX, 0);
+        loop {
+            // A node drops its dump during each long wait for the target, however often that occurs.
+            let row_count = dump.validator.count_remaining_rows();
+            if row_count < min_row_count {
+                (min_row_count, attempt_count) = (row_count, 0);
+            }
+            attempt_count += 1;
+            let may_retry = attempt_count < MAX_ATTEMPTS_WITHOUT_PROGRESS;
             match self.write_segment(dump, reporter) {
-                Err(error) if is_retryable(&error) && self.can_continue => {
+                Err(error) if is_retryable(&error) && self.can_continue && may_retry => {
                     reporter
                         .print_summary(format_args!("{error:#}; continuing at a new watermark"));
                     dump = reopen_dump(cluster, &self.create_request())?;
@@ -275,7 +283,6 @@ impl BackupWriter {
                 result => return result,
             }
         }
-        self.write_segment(dump, reporter)
     }
 
     /// Returns the size of the backup.

@@ -300,6 +300,13 @@ async fn a_piped_backup_continues_after_its_node_was_killed() {
 
 /// Returns the URL of a proxy for `url` that passes only [`PROXIED_BYTES`] of each connection's responses.
 fn start_stalling_proxy(url: &str) -> String {
+    start_proxy(url, |node, mut client| {
+        io::copy(&mut node.take(PROXIED_BYTES), &mut client).map(drop)
+    })
+}
+
+/// Returns the URL of a proxy for `url`. `copy_responses` gets the sockets of the node and the client.
+fn start_proxy(url: &str, copy_responses: fn(&TcpStream, &TcpStream) -> io::Result<()>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (proxy_url, address) = (
         format!("http://{}", listener.local_addr().unwrap()),
@@ -308,7 +315,7 @@ fn start_stalling_proxy(url: &str) -> String {
     let forward = move |mut client: &TcpStream, address: &str| {
         let mut node = &TcpStream::connect(address)?;
         thread::scope(|scope| {
-            scope.spawn(move || io::copy(&mut node.take(PROXIED_BYTES), &mut client));
+            scope.spawn(move || copy_responses(node, client));
             // The copy ends with an error if the client is killed.
             let _ = io::copy(&mut client, &mut node);
             node.shutdown(Shutdown::Both)
@@ -321,6 +328,34 @@ fn start_stalling_proxy(url: &str) -> String {
         }
     });
     proxy_url
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_continues_after_any_number_of_failures_while_it_advances() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = Server::start(directory.path());
+    let session = connect(&source.url, Default::default()).await;
+    // A segment repeats the last write of the previous one, so the writes are small.
+    for first_id in (0..LARGE_ROW_COUNT).step_by(4) {
+        write_rows(
+            &session,
+            "notes",
+            first_id..first_id + 4,
+            1.0,
+            LARGE_TEXT_BYTES,
+        )
+        .await;
+    }
+    // Each connection carries one message of rows.
+    let proxy_url = start_proxy(&source.url, |node, mut client| {
+        io::copy(&mut node.take(3 << 19), &mut client)?;
+        client.shutdown(Shutdown::Write)
+    });
+    let mut backup = create_command(&format!("backup full --url {proxy_url}"));
+    expect_success(backup.current_dir(directory.path()));
+    let target = Server::start(directory.path());
+    target.run("restore full");
+    assert!(read_state(&target).await == read_state(&source).await);
 }
 
 /// Kills a backup to `prefix`, continues it, adds an increment and restores both.
