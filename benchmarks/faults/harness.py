@@ -15,6 +15,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+import uuid
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -48,6 +49,17 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 def get_rates(arguments: argparse.Namespace) -> tuple[float, float]:
     """Return the search rate and the write rate on the command line."""
     return arguments.search_rate, arguments.write_rate or arguments.search_rate / 5
+
+
+def create_request_id() -> str:
+    """Return a new UUIDv7."""
+    random_bits = uuid.uuid4().int & (1 << 76) - 1
+    return str(uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | random_bits))
+
+
+def add_request_id(write: bytes) -> bytes:
+    """Return the JSON object `write`, which has some field, with a new `request_id`."""
+    return b'{"request_id":"%s",%s' % (create_request_id().encode(), write[1:])
 
 
 def send_request(

@@ -15,7 +15,9 @@ from harness import (
     Cluster,
     Json,
     Node,
+    add_request_id,
     create_parser,
+    create_request_id,
     print_table,
     send_request,
     summarize_report,
@@ -34,7 +36,7 @@ def encode_write(**fields: object) -> bytes:
 
 def send_write(node: Node, body: bytes) -> int:
     """Return the HTTP status of the write, or 0 if there is none."""
-    request = urllib.request.Request(f"{node.url}{PATH}/write", body)
+    request = urllib.request.Request(f"{node.url}{PATH}/write", add_request_id(body))
     try:
         with OPENER.open(request, timeout=2 * TIMEOUT_SECONDS) as response:
             return int(response.status)
@@ -42,6 +44,11 @@ def send_write(node: Node, body: bytes) -> int:
         return error.code
     except OSError:
         return 0
+
+
+def delete_collection(node: Node) -> int:
+    """Return the HTTP status of the deletion, or 0 if there is none."""
+    return send_request(f"{node.url}{PATH}?request_id={create_request_id()}", "DELETE")[0]
 
 
 def encode_upserts(indexes: range, dimension: int, text_bytes: int) -> bytes:
@@ -114,7 +121,7 @@ def measure_case(cluster: Cluster, name: str) -> Json:
     start_time, start_mib = time.monotonic(), node.get_memory_mib()
 
     def run_client(target: Node) -> tuple[int, float]:
-        status = send_write(target, body) if body else send_request(target.url + PATH, "DELETE")[0]
+        status = send_write(target, body) if body else delete_collection(target)
         return status, time.monotonic() - start_time
 
     with ThreadPoolExecutor(CLIENT_COUNT) as pool:
@@ -123,7 +130,7 @@ def measure_case(cluster: Cluster, name: str) -> Json:
         memory_samples = bench.sample_until_finished(node.get_memory_mib)
         statuses, durations = zip(*results, strict=True)
     summary = summarize_report(bench.finish(name))
-    send_request(node.url + PATH, "DELETE")
+    delete_collection(node)
     return {
         "case": name,
         **summary,

@@ -20,7 +20,16 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 from cpu_limits import emulate_quota, enter_mount_namespace, occupy_core, run_in_process
-from harness import Cluster, Json, create_parser, print_table, send_request, summarize_report
+from harness import (
+    Cluster,
+    Json,
+    add_request_id,
+    create_parser,
+    create_request_id,
+    print_table,
+    send_request,
+    summarize_report,
+)
 from overload import pin_nodes
 
 MAX_ERROR_BYTES = 4096
@@ -75,6 +84,8 @@ def create_cases() -> dict[str, tuple[str, Json]]:
 
 def post_body(url: str, path: str, body: bytes) -> int:
     """Return the status of the response, which is discarded, or 0 if there is none."""
+    if path.endswith("/write"):
+        body = add_request_id(body)
     with contextlib.closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=20)) as client:
         try:
             client.request("POST", f"/v1/collections/{path}", body)
@@ -104,15 +115,20 @@ def prepare_grpc(url: str, path: str, body: Json) -> Callable[[], int]:
     collection, operation = path.replace("search/batch", "batch_search").split("/")
     fields = json.loads(json.dumps(body), object_hook=convert_json_fields)
     fields |= {"collection": collection, "options": {"timeout_ms": fields.pop("timeout_ms", None)}}
+    first_id = create_request_id().encode()
+    if operation == "write":
+        fields["options"]["request_id"] = first_id
     encoded_frame = messages.RequestFrame(requests=[{operation: fields}]).SerializeToString()
     options = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1)]
     options.append(("grpc.enable_http_proxy", 0))
 
     def send_frame() -> int:
+        # Ids have one length, so a new one needs no new encoding.
+        frame = encoded_frame.replace(first_id, create_request_id().encode())
         channel = grpc.insecure_channel(urlsplit(url).netloc, options)
         with channel, contextlib.suppress(grpc.RpcError):
             open_stream = channel.stream_stream("/tidegate.v1.Tidegate/Multiplex")
-            for encoded in open_stream(iter([encoded_frame]), timeout=20):
+            for encoded in open_stream(iter([frame]), timeout=20):
                 if len(encoded) > MAX_ERROR_BYTES:
                     return 200
                 for response in messages.ResponseFrame.FromString(encoded).responses:

@@ -11,7 +11,16 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, Json, Node, create_parser, print_table, send_request, summarize_report
+from harness import (
+    Cluster,
+    Json,
+    Node,
+    create_parser,
+    create_request_id,
+    print_table,
+    send_request,
+    summarize_report,
+)
 
 CASES = [
     f"{victims}-{fault}"
@@ -35,7 +44,7 @@ def measure_write_gap(node: Node, duration_seconds: float) -> float:
     longest_gap = 0.0
     start = last_acknowledgement = time.monotonic()
     while time.monotonic() < start + duration_seconds:
-        body = {"deletes": ["absent"], "timeout_ms": 100}
+        body = {"deletes": ["absent"], "timeout_ms": 100, "request_id": create_request_id()}
         status, _ = send_request(f"{node.url}{PROBE_PATH}/write", "POST", body)
         longest_gap = max(longest_gap, time.monotonic() - last_acknowledgement)
         if status == 200:

@@ -17,7 +17,16 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from harness import Bench, Json, Node, read_cpu_seconds, send_request, summarize_report, wait_until
+from harness import (
+    Bench,
+    Json,
+    Node,
+    create_request_id,
+    read_cpu_seconds,
+    send_request,
+    summarize_report,
+    wait_until,
+)
 
 DISK_METRICS = ["tidegate_disk_reads_total", "tidegate_disk_own_row_reads_total"]
 REPORT_FIELDS = ["passed", "searches_per_second", "writes_per_second", "recall_at_10"]
@@ -149,7 +158,12 @@ class Replica:
         """Return the seconds until another collection has taken one row, retries included."""
         url, started_at = f"{self.node.url}/v1/collections/probe/write", time.monotonic()
         body = {"upserts": [{"id": "probe", "vector": [1]}]}
-        wait_until("a probe write", lambda: send_request(url, "POST", body)[0] == 200)
+
+        def send_write() -> bool:
+            # The retries can outlast one id.
+            return send_request(url, "POST", {**body, "request_id": create_request_id()})[0] == 200
+
+        wait_until("a probe write", send_write)
         return time.monotonic() - started_at
 
     def load_rows(self, bench: Bench) -> Json:

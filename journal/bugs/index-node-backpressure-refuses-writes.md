@@ -1,6 +1,6 @@
 # Bug: a busy index node refuses concurrent large writes without a `request_id`
 
-Status: open
+Status: fixed
 
 Found by an independent tester of [an earlier fix](index-node-write-passes-short-outage.md) (a model), which caused it. Twelve callers upserted disjoint rows, 15 MB each, through one index node on a busy machine.
 17 of 36 writes were refused as delayed, without a fault. Before that fix none was, and none is through a follower. No data is wrong.
@@ -13,6 +13,4 @@ The next attempt is to let the index node add its own time for encoding to the p
 
 The earlier fix stays, because the bug before it restored deleted rows.
 
-**Workaround.** Set a `request_id`, or send the writes to a log node.
-
-**Expected failure.** `tests/known_bugs/timing_dependent/index_node_backpressure_refuses_writes.py`.
+**Fix.** A write [must have a `request_id`](../decisions/log/required-request-id.md). The delay detection and the script of this bug are deleted.

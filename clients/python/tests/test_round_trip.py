@@ -55,7 +55,7 @@ def test_attributes_pass_unchanged_between_python_and_http(
     }
     url = f"{cluster.get_urls()[0]}/v1/collections/{collection}"
     upserts = [{"id": row_id, "vector": vector, "attributes": copies[row_id]} for row_id in copies]
-    post_json(f"{url}/write", {"upserts": upserts})
+    post_json(f"{url}/write", {"upserts": upserts, "request_id": tidegate.create_request_id()})
     expected |= copies
 
     python_rows = session.get(collection, list(expected), consistency="strong").rows

@@ -4,6 +4,7 @@
  */
 
 import assert from "node:assert/strict";
+import { createRequestId } from "tidegate";
 import { createFixture, LONG_TIMEOUT, listIds, TestCluster } from "../tests/harness.js";
 
 const ROUND_COUNT = 5;
@@ -66,13 +67,13 @@ try {
     const searches = [() => notes.search(query, LONG_TIMEOUT), () => postJson("search", query)];
     const upserts = [
       () => notes.upsert(firstRows, LONG_TIMEOUT),
-      () => postJson("write", { upserts: firstRows }),
+      () => postJson("write", { upserts: firstRows, request_id: createRequestId() }),
     ];
     await printComparison(
       `Upsert 1,000 x ${dimension}`,
       2,
       () => notes.upsert(rows, LONG_TIMEOUT),
-      () => postJson("write", { upserts: rows }),
+      () => postJson("write", { upserts: rows, request_id: createRequestId() }),
     );
     await printComparison(
       `Get 1,000 x ${dimension}`,

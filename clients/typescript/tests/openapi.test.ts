@@ -22,6 +22,7 @@ export const write: Schemas["WriteRequest"] = {
   updates: [{ id: "b", attributes: { status: null } }],
   delete_if: { ids: ["c"], filter: { team: "sales" } },
   delete_filter: { status: "spam" },
+  request_id: "01a31b7e-5c00-7d3a-9b1e-6f0c2a4d8e57",
 };
 export const attributes: Schemas["Hit"]["attributes"] = { team: "billing" };
 `;

@@ -18,6 +18,7 @@ use tidegate_proto::{
     Hit, ReadReceipt, SearchRequest, SearchResponse, WriteRequest, WriteResponse,
 };
 use tokio::sync::Semaphore;
+use uuid::Uuid;
 
 const MAX_CONNECTIONS_PER_NODE: usize = 512;
 const RESPONSE_GRACE_MS: u32 = 100;
@@ -33,6 +34,7 @@ struct UpsertBody<'a> {
 struct WriteBody<'a> {
     upserts: Vec<UpsertBody<'a>>,
     deletes: &'a [String],
+    request_id: String,
     #[serde(skip_serializing_if = "str::is_empty")]
     token: &'a str,
 }
@@ -178,6 +180,7 @@ impl HttpBalancer {
         let body = WriteBody {
             upserts: upserts.collect::<Result<_>>()?,
             deletes: &request.deletes,
+            request_id: Uuid::now_v7().to_string(),
             token: request
                 .options
                 .as_ref()

@@ -49,6 +49,8 @@ enum Command {
     Shards(shards::ShardsCommand),
     /// Show members, roles, watermarks, lag and catch-up progress
     Status(status::StatusArgs),
+    /// Print a new UUIDv7, for the request_id of a write in a shell script
+    RequestId,
     /// Rebuild a collection's vector index online, or change its kind
     Rebuild(rebuild::RebuildArgs),
     /// Remove deleted and overwritten data from every node's disk now
@@ -79,6 +81,7 @@ fn main() -> ExitCode {
         Command::Key(command) => run_async(key::run(command)),
         Command::Shards(command) => run_async(shards::run(command)),
         Command::Status(args) => run_async(status::run(args)),
+        Command::RequestId => print_request_id(),
         Command::Rebuild(args) => run_async(rebuild::run(args)),
         Command::Purge(args) => run_async(purge::run(args)),
         Command::Import(args) => tidegate_transfer::run_import(args).map(|()| ExitCode::SUCCESS),
@@ -96,6 +99,11 @@ fn main() -> ExitCode {
     });
     tidegate_transfer::exit_if_interrupted();
     exit_code
+}
+
+fn print_request_id() -> anyhow::Result<ExitCode> {
+    writeln!(io::stdout(), "{}", uuid::Uuid::now_v7())?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Runs `command` on a single-threaded runtime.

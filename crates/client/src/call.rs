@@ -7,7 +7,6 @@
 //! | `NOT_READY` | Another node | | Yes |
 //! | `OVERLOADED` | Another node, then after the hint | Retry after the hint | Yes |
 //! | `UNAVAILABLE`, `OUTCOME_UNKNOWN` | Another node | Retry after a backoff | Reads only |
-//! | A proxied write [was overtaken](Error::is_overtaken_write) | | No retry | |
 //!
 //! All copies of a write that may apply carry one `request_id`, so at most one does. Once a copy may have
 //! applied, no error that implies "not applied" is returned.
@@ -81,8 +80,6 @@ pub(crate) struct CallSettings<'a, O> {
     pub timeout_ms: u32,
     /// Stores the remaining time in a copy of the request.
     pub set_timeout_ms: fn(&mut O, u32),
-    /// Called for each copy of the request after the first.
-    pub mark_repeat: fn(&mut O),
     /// Called before a retry if no earlier copy can apply.
     pub renew_request_id: Option<&'a (dyn Fn(&mut O) + Sync)>,
 }
@@ -495,7 +492,6 @@ impl<'a, O: Operation> Call<'a, O> {
             let mut request = self.request.clone();
             let remaining_ms = (self.deadline - now).as_millis().max(1) as u32;
             (self.settings.set_timeout_ms)(&mut request, remaining_ms);
-            (self.settings.mark_repeat)(&mut request);
             self.send_to(node, request, now);
         }
         now + check_delay
@@ -504,7 +500,6 @@ impl<'a, O: Operation> Call<'a, O> {
     /// Returns the time of the next attempt or check, or `None` if the call has failed.
     fn handle_failure(&mut self, node: &Node, error: Error, now: Instant) -> Option<Instant> {
         let (code, retry_after_ms) = (error.code, error.retry_after_ms);
-        let is_overtaken = error.is_overtaken_write();
         let is_disconnected = node.connection.get_health().report.is_none();
         self.has_uncertain_attempt |= code == ErrorCode::OutcomeUnknown;
         // A node's answer explains more than a later connection failure.
@@ -531,9 +526,6 @@ impl<'a, O: Operation> Call<'a, O> {
             return Some(now + self.get_check_delay(&cluster));
         }
 
-        if is_overtaken {
-            return None;
-        }
         let is_first_failure = self.backoff == INITIAL_BACKOFF;
         let can_switch_node = !matches!(self.settings.route, Route::Only(_))
             && (self.is_read() || is_disconnected)
@@ -628,7 +620,6 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 10_000,
                 set_timeout_ms: |_, _| {},
-                mark_repeat: |_| {},
                 renew_request_id: None,
             };
             let mut call = Call::<WriteRequest>::new(&cluster, request, settings);
@@ -660,7 +651,6 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 10_000,
                 set_timeout_ms: |_, _| {},
-                mark_repeat: |_| {},
                 renew_request_id: None,
             };
             let mut call = Call::new(&cluster, WriteRequest::default(), settings);
@@ -692,7 +682,6 @@ mod tests {
                 kind: RequestKind::Write,
                 timeout_ms: 600_000,
                 set_timeout_ms: |_, _| {},
-                mark_repeat: |_| {},
                 renew_request_id: Some(&|request| {
                     renew_old_request_id(request, uuid::Uuid::now_v7())
                 }),

@@ -307,7 +307,6 @@ impl Client {
             kind: RequestKind::Read(Timestamp::ZERO),
             timeout_ms,
             set_timeout_ms: |_, _| {},
-            mark_repeat: |_| {},
             renew_request_id: None,
         };
         Call::new(&self.cluster, request, settings).run().await
@@ -361,7 +360,6 @@ impl Client {
             kind,
             timeout_ms,
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
-            mark_repeat: |_| {},
             renew_request_id: None,
         };
         let mut call = Call::new(cluster, request, settings);
@@ -429,12 +427,6 @@ impl Client {
             timeout_ms: *options.timeout_ms.get_or_insert(DEFAULT_WRITE_TIMEOUT_MS),
             renew_request_id: is_id_generated.then_some(&renew_request_id),
             set_timeout_ms: |request, value| request.get_options_mut().timeout_ms = Some(value),
-            mark_repeat: |request| {
-                // The time since the first copy of a proxied write is a delay.
-                if let Some(arrival) = &mut request.get_options_mut().arrival {
-                    arrival.is_fault_start = true;
-                }
-            },
         };
         // A proxy relays one copy, and its caller accounts for the others.
         let may_be_repeat = !is_id_generated && !self.get_connection_options().is_proxy;

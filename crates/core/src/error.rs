@@ -9,8 +9,6 @@ use crate::limits::MAX_RESPONSE_BYTES;
 use crate::validation::quote;
 
 const DELETED_SINCE_READ_MESSAGE: &str = "a delete after read_watermark may cover a row in upserts";
-const OVERTAKEN_WRITE_MESSAGE: &str = "the write has no request_id and was delayed while a later write \
-    changed its rows or its collection, so it was not applied; set request_id on writes that may be retried";
 
 /// A result whose error is one of the public API's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -167,16 +165,6 @@ impl Error {
         Self::invalid_argument(format!(
             "the response would exceed the limit of {MAX_RESPONSE_BYTES} bytes; request fewer rows"
         ))
-    }
-
-    /// Creates the refusal of a delayed write without a `request_id`.
-    pub fn overtaken_write() -> Self {
-        Self::unavailable(OVERTAKEN_WRITE_MESSAGE)
-    }
-
-    /// Returns whether this is [`Self::overtaken_write`], which a copy with the same arrival gets too.
-    pub fn is_overtaken_write(&self) -> bool {
-        self.code == ErrorCode::Unavailable && self.message == OVERTAKEN_WRITE_MESSAGE
     }
 
     /// Returns the refusal of a write whose `read_watermark` a delete has followed.

@@ -170,7 +170,6 @@ impl Consensus {
         let rejoin = rejoin.unwrap_or_else(|| Rejoin::new(context.get_replica()));
         let rejoin = Arc::new(Mutex::new(rejoin));
         wal.enable_prefetch(&context.store);
-        wal.record_receipts(&context.receipt_times);
         let raft = Raft::new(
             context.get_replica(),
             Arc::new(config.validate().map_err(io::Error::other)?),

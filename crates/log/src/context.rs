@@ -15,7 +15,6 @@ use tidegate_core::BuildVersion;
 use tidegate_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::arrival::{ArrivalClock, LocalClock, ReceiptTimes, UnappliedBatches, WriteHistory};
 use crate::callers::Callers;
 use crate::catch_up::is_behind_retained_log;
 use crate::checksums::Checksums;
@@ -32,7 +31,7 @@ use crate::intervals::Intervals;
 use crate::markers::Marker;
 use crate::member_history::MemberHistory;
 use crate::pacer::Pacer;
-use crate::preconditions::DeletionHistory;
+use crate::preconditions::{DeletionHistory, UnappliedBatches};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::queue::CommandQueue;
 use crate::rejoin::{RecordId, get_epoch, get_first_term};
@@ -78,12 +77,6 @@ pub(crate) struct Context {
     pub(crate) freshness: Freshness,
     pub(crate) checksums: Checksums,
     pub(crate) queue: CommandQueue,
-    pub(crate) arrival_clock: ArrivalClock,
-    /// Each query that a write has sent to the leader holds a receiver until it ends.
-    pub(crate) leader_queries: watch::Sender<()>,
-    pub(crate) local_clock: LocalClock,
-    pub(crate) receipt_times: Arc<ReceiptTimes>,
-    pub(crate) write_history: Mutex<WriteHistory>,
     pub(crate) deletion_history: Mutex<DeletionHistory>,
     pub(crate) unapplied_batches: UnappliedBatches,
     /// One permit for each batch that may be in flight.
@@ -159,11 +152,6 @@ impl Context {
             freshness: Freshness::default(),
             checksums: Checksums::default(),
             queue: CommandQueue::default(),
-            arrival_clock: ArrivalClock::default(),
-            leader_queries: watch::Sender::new(()),
-            local_clock: LocalClock::new(config.member.replica),
-            receipt_times: Arc::default(),
-            write_history: Mutex::default(),
             deletion_history: Mutex::default(),
             unapplied_batches: UnappliedBatches::default(),
             batch_permits: Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT)),

@@ -9,12 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use futures::future::join;
 use parking_lot::Mutex;
 use tidegate_core::{Error, ErrorCode, Result, Timestamp};
 use tokio::sync::{Notify, oneshot};
 
-use crate::arrival::renew_position;
 use crate::context::Context;
 use crate::host::read_boot_time;
 use crate::transport::{Lane, Request, Response};
@@ -122,10 +120,8 @@ impl Freshness {
 pub(crate) async fn renew_proofs(context: Arc<Context>) {
     let mut is_urgent = true;
     loop {
-        let leader = context.wait_for_leader().await;
-        let position = renew_position(&context, leader, REQUEST_TIMEOUT);
-        let ((), proof) = join(position, request_proof(&context, is_urgent)).await;
-        is_urgent = proof.is_none();
+        context.wait_for_leader().await;
+        is_urgent = request_proof(&context, is_urgent).await.is_none();
         let interval = if is_urgent {
             RETRY_INTERVAL * 5
         } else {

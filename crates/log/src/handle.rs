@@ -14,7 +14,6 @@ use tidegate_store::{RequestState, StoreWriter};
 use tokio::sync::oneshot::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
-use crate::arrival::{Arrival, ArrivalClock};
 use crate::batch::{BatchPart, CommandBatch, join_parts};
 use crate::checksums::create_serving_error;
 use crate::config::{LogConfig, Member, ReplicaId};
@@ -98,30 +97,17 @@ impl ReplicatedLog {
         command: Bytes,
         deadline: Instant,
     ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
-        self.submit_write(command, None, deadline)
+        self.submit_checked_write(command, None, deadline)
     }
 
-    /// Like [`Self::submit`]. With an `arrival`, the result is `UNAVAILABLE` if a fault delays the
-    /// command past a conflicting one, and dropping the future withdraws it while it is queued.
-    pub fn submit_write(
-        &self,
-        command: Bytes,
-        arrival: Option<Arrival>,
-        deadline: Instant,
-    ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
-        self.submit_checked_write(command, arrival, None, deadline)
-    }
-
-    /// Like [`Self::submit_write`], and the leader refuses the command unless `preconditions` hold.
+    /// Like [`Self::submit`], and the leader refuses the command unless `preconditions` hold.
     /// `OVERLOADED` can mean that they depend on a command that it has yet to apply.
     pub fn submit_checked_write(
         &self,
         command: Bytes,
-        arrival: Option<Arrival>,
         preconditions: Option<&Preconditions>,
         deadline: Instant,
     ) -> impl Future<Output = Result<CommandOutcome>> + Send + use<> {
-        let arrivals = Vec::from_iter(arrival.map(|arrival| (0, arrival)));
         let receiver = self
             .check_commands(command.len(), [&command[..]])
             .and_then(|()| {
@@ -130,18 +116,17 @@ impl ReplicatedLog {
                     let trailer = BatchPart::Command(preconditions.encode_trailer().into());
                     part = BatchPart::Batch(join_parts([part, trailer].iter()));
                 }
-                (self.context.queue).push(part, arrivals, deadline, Waiter::Local)
+                (self.context.queue).push(part, deadline, Waiter::Local)
             });
         async move { receiver?.await.map_err(make_stopped_error)? }
     }
 
     /// Like [`Self::submit`] for several commands, with one queue operation and one completion.
     /// It returns their results in order; the outer error applies to all of them. Each command must
-    /// come from [`tidegate_core::Command::encode`]. `arrivals` are by ascending index in `batch`.
+    /// come from [`tidegate_core::Command::encode`].
     pub fn submit_batch(
         &self,
         batch: CommandBatch,
-        arrivals: Vec<(usize, Arrival)>,
         deadline: Instant,
     ) -> impl Future<Output = Result<Vec<Result<CommandOutcome>>>> + Send + use<> {
         let receiver = (batch.get_command_count() > 0).then(|| {
@@ -151,12 +136,9 @@ impl ReplicatedLog {
                 .iter()
                 .take_while(|_| is_upgrading || cfg!(debug_assertions));
             self.check_commands(batch.get_size(), commands)?;
-            self.context.queue.push(
-                BatchPart::Batch(batch),
-                arrivals,
-                deadline,
-                Waiter::LocalBatch,
-            )
+            self.context
+                .queue
+                .push(BatchPart::Batch(batch), deadline, Waiter::LocalBatch)
         });
         async move {
             match receiver {
@@ -169,11 +151,6 @@ impl ReplicatedLog {
     /// Returns the rate at which this replica has applied commands, over about 50 ms.
     pub fn get_commands_per_second(&self) -> f64 {
         self.context.pacer.get_commands_per_second()
-    }
-
-    /// Returns the clock that creates the arrivals of this node's writes.
-    pub fn get_arrival_clock(&self) -> &ArrivalClock {
-        &self.context.arrival_clock
     }
 
     fn check_commands<'a>(

@@ -22,7 +22,6 @@
 mod admin;
 mod admission;
 mod apply_policy;
-mod arrival;
 mod batch;
 mod branch;
 mod callers;
@@ -79,7 +78,6 @@ mod view;
 mod wal;
 mod witnesses;
 
-pub use arrival::{Arrival, ArrivalClock, LogTime, MIN_STALL_DURATION, TransferTimer};
 pub use batch::{CommandBatch, CommandBatchBuilder};
 pub use checksums::{ChecksumReport, ChecksumState, DisputeScope, DisputedRows};
 pub use config::{ClusterSecret, LogConfig, Member, ReplicaId, format_node_id, parse_node_id};

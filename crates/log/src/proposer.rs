@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use tidegate_core::command::Operation;
-use tidegate_core::{ClusterVersion, Command, Error};
+use tidegate_core::{Command, Error};
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::TIMING_TARGET;
-use crate::arrival::{CommandPositions, Refusals};
 use crate::batch::{BatchPart, CommandBatch, join_parts};
 use crate::config::ReplicaId;
 use crate::context::Context;
@@ -35,8 +34,6 @@ pub(crate) const MAX_BATCHES_IN_FLIGHT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a forwarded batch may wait in the leader's queue, and then for its result.
 pub(crate) const FORWARD_TIMEOUT: Duration = Duration::from_secs(30);
-
-const MAX_STALL_END_POLLS: usize = 20;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -161,13 +158,6 @@ async fn collect_commands(context: &Context, interval: Duration, is_leader: bool
     }
 }
 
-/// Returns how long a request on the forwarding connection may take to reach `leader` on an idle link.
-/// The leader measures the time that the link's rate adds.
-pub(crate) fn estimate_transit_time(context: &Context, leader: ReplicaId) -> Duration {
-    let round_trip = context.health.find_min_round_trip(leader);
-    round_trip.unwrap_or_default()
-}
-
 async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pending>) {
     let sent_at = read_boot_time();
     let is_leader = leader == context.get_replica();
@@ -180,15 +170,7 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
     let batch = join_parts(items.iter().map(|item| &item.part));
     let mut repeats = Repeats::new();
     let outcome = if is_leader {
-        let present = context.local_clock.locate_time(sent_at);
-        (context.arrival_clock).record_position(present, sent_at, sent_at);
-        let positions = list_positions(context, &items, sent_at, Duration::ZERO);
-        match await_outcome(
-            &mut items,
-            append_batch(context, batch, positions, &mut repeats),
-        )
-        .await
-        {
+        match await_outcome(&mut items, append_batch(context, batch, &mut repeats)).await {
             Outcome::Applied(_) if crate::history::check_log_not_forked(context).is_err() => {
                 Outcome::Failed(Error::outcome_unknown(
                     "the leader has stopped because its log differs from its cluster's",
@@ -208,24 +190,14 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
             outcome => outcome,
         }
     } else if let Some(connection) = connect_to_leader(context, leader, &items).await {
-        let transit_time = estimate_transit_time(context, leader);
-        let positions = list_positions(context, &items, sent_at, transit_time);
-        let request = if positions.is_empty() || !connection.supports_version(ClusterVersion::V4) {
-            Request::Forward(batch)
-        } else {
-            Request::ForwardWithPositions(batch, positions)
-        };
         await_outcome(
             &mut items,
-            forward_batch(context, leader, connection, request),
+            forward_batch(context, leader, connection, batch),
         )
         .await
     } else {
         Outcome::Refused
     };
-    if items.iter().any(|item| !item.arrivals.is_empty()) {
-        wait_for_stall_end(context).await;
-    }
     match outcome {
         Outcome::Applied(results) => {
             tracing::trace!(
@@ -237,9 +209,6 @@ async fn send_batch(context: &Arc<Context>, leader: ReplicaId, mut items: Vec<Pe
             complete_items(context, items, results, repeats);
         }
         Outcome::Refused => {
-            for item in &mut items {
-                item.mark_delayed(&context.arrival_clock, sent_at);
-            }
             sleep(RETRY_INTERVAL).await;
             context.queue.requeue(items);
         }
@@ -297,36 +266,6 @@ fn complete_items(
     });
 }
 
-/// Waits briefly until the node has read what it held during a stall. The next write of a caller
-/// that got its result earlier would count as held too.
-async fn wait_for_stall_end(context: &Context) {
-    for _ in 0..MAX_STALL_END_POLLS {
-        let now = read_boot_time();
-        if context.arrival_clock.find_stall_start(now, now).is_none() {
-            return;
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
-}
-
-/// Returns the positions for the batch that joins `items`.
-fn list_positions(
-    context: &Context,
-    items: &[Pending],
-    sent_at: Duration,
-    transit_time: Duration,
-) -> CommandPositions {
-    let (clock, mut positions, mut first_index) = (&context.arrival_clock, Vec::new(), 0);
-    for item in items {
-        for &(index, arrival) in &item.arrivals {
-            let position = clock.compute_position(arrival, sent_at, transit_time);
-            positions.push((first_index + index, position));
-        }
-        first_index += item.part.get_command_count();
-    }
-    positions
-}
-
 /// Fails `item` unless it only drops collections, which is how a sole voter discards wrong rows.
 /// Returns whether it is still pending.
 fn refuse_unless_drop(item: &mut Pending) -> bool {
@@ -376,7 +315,6 @@ fn find_earliest_deadline(items: &[Pending]) -> Option<Instant> {
 async fn append_batch(
     context: &Context,
     mut batch: CommandBatch,
-    mut positions: CommandPositions,
     repeats: &mut Repeats,
 ) -> Outcome {
     // Nothing follows an uncommitted version entry. `EpochStart::recovered_term` relies on that.
@@ -395,14 +333,9 @@ async fn append_batch(
     drop(guard);
     // No wait may follow the lookup, or a first copy could be applied and purged meanwhile.
     *repeats = remove_repeated_rows(&context.store, &mut batch);
-    // An index node adds a `request_id`. Its repeat must not conflict with its own first copy.
-    positions.retain(|(index, _)| !repeats.contains_key(index));
-    let checked = CheckedBatch::check_preconditions(context, &mut batch, &mut positions, repeats);
-    let refusals = Refusals::remove_overtaken_commands(context, &mut batch, positions);
+    let checked = CheckedBatch::check_preconditions(context, &mut batch, repeats);
     match append_entry(context, batch).await {
-        Outcome::Applied(results) => {
-            Outcome::Applied(checked.merge_results(refusals.merge_results(results)))
-        }
+        Outcome::Applied(results) => Outcome::Applied(checked.merge_results(results)),
         outcome => outcome,
     }
 }
@@ -485,11 +418,11 @@ async fn forward_batch(
     context: &Context,
     leader: ReplicaId,
     connection: Connection,
-    request: Request,
+    batch: CommandBatch,
 ) -> Outcome {
     let response = tokio::select! {
         biased;
-        response = connection.call(request, FORWARD_TIMEOUT) => response,
+        response = connection.call(Request::Forward(batch), FORWARD_TIMEOUT) => response,
         () = context.wait_for_leader_loss(leader) => Err(PeerError::NoResponse),
     };
     match response {

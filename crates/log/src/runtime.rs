@@ -254,7 +254,6 @@ async fn run_consensus(
             leadership::resign_when_stalled(context, &consensus),
             leadership::resign_when_slow(context, &consensus),
             failover::run_failure_detector(context, &consensus),
-            crate::arrival::monitor_outages(context, &consensus),
         )
     };
     let result = tokio::select! {

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use openraft::LinearizerOption;
 use tidegate_core::Error;
 
-use crate::arrival::{Arrival, CommandPositions, LogTime};
 use crate::batch::{BatchPart, CommandBatch};
 use crate::checksums::report_checksums;
 use crate::consensus::Consensus;
@@ -114,11 +113,10 @@ pub(crate) async fn handle_request(
         Request::CatchUp { vote, target } => {
             catch_up::handle_catch_up(context, &consensus, vote, target).await?
         }
-        Request::Forward(batch) => commit_batch(context, batch, Vec::new()).await?,
-        Request::ForwardWithPositions(batch, positions) => {
-            commit_batch(context, batch, positions).await?
+        Request::Forward(batch) | Request::ForwardWithPositions(batch, _) => {
+            commit_batch(context, batch).await?
         }
-        Request::FetchPosition => Response::Position(context.report_position()),
+        Request::FetchPosition => Response::Done,
         Request::Confirm { is_urgent } => {
             Response::Confirmed(confirm_commit(context, &consensus, is_urgent).await?)
         }
@@ -217,25 +215,14 @@ async fn commit_rejoin_entry(raft: &Raft, entry: Proposal) -> Result<Response, R
     Ok(Response::Rejoined(to_position(log_id)))
 }
 
-async fn commit_batch(
-    context: &Context,
-    batch: CommandBatch,
-    positions: CommandPositions,
-) -> Result<Response, RequestError> {
+async fn commit_batch(context: &Context, batch: CommandBatch) -> Result<Response, RequestError> {
     if context.view.borrow().leader != Some(context.get_replica()) {
         return Err(RequestError::NotLeader);
     }
     let deadline = Instant::now() + FORWARD_TIMEOUT;
-    let now = crate::host::read_boot_time();
-    let create_arrival = |(index, mut position): (usize, LogTime)| {
-        position.is_fault_start |= position.is_anchored() && context.is_delayed(position);
-        (index, Arrival::from_position(position, now))
-    };
-    let arrivals = positions.into_iter().map(create_arrival).collect();
-    let outcome =
-        context
-            .queue
-            .push(BatchPart::Batch(batch), arrivals, deadline, Waiter::Remote)?;
+    let outcome = context
+        .queue
+        .push(BatchPart::Batch(batch), deadline, Waiter::Remote)?;
     let stopped = |_| Error::outcome_unknown("the leader stopped before the result was known");
     let results = outcome.await.map_err(stopped)??;
     Ok(match context.identity.get_applied_term() {

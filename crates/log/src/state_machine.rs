@@ -17,7 +17,6 @@ use tidegate_store::{Checksum, Store, StoreWriter};
 use tokio::sync::oneshot;
 
 use crate::apply_policy::ApplyPolicy;
-use crate::arrival::ChangedKeys;
 use crate::context::Context;
 use crate::copy_pacer::CopyPacer;
 use crate::host::read_boot_time;
@@ -194,9 +193,6 @@ impl Applier {
             context.identity.adopt_cluster_id(cluster_id);
         }
         state.publish_history(&context);
-        if context.store.get_applied_timestamp() > Timestamp::ZERO {
-            context.write_history.lock().record_unknown_changes(None);
-        }
         (context.deletion_history.lock())
             .record_unknown_deletions(context.store.get_applied_timestamp());
         let has_load_mismatch =
@@ -471,11 +467,9 @@ impl Applier {
                 if is_own_entry {
                     writer.start_result_recording();
                 }
-                let mut changes = ChangedKeys::with_capacity(commands.len());
                 let mut deletions = EntryDeletions::default();
                 let mut results =
                     writer.apply_commands(timestamp, &commands, |command, collection| {
-                        changes.add_command(command, collection);
                         deletions.add_command(command, collection);
                     });
                 deletions.add_removed_rows(writer);
@@ -486,7 +480,6 @@ impl Applier {
                     checksums.hide_disputed_results(store, &commands, &mut results);
                 }
                 self.attach_refusal_watermarks(&mut results);
-                self.record_history(&changes, entry.log_id.index, is_own_entry);
                 let finished_at = read_boot_time();
                 policy.record_apply(started_at, finished_at);
                 let copied_bytes = writer.get_derived_bytes() as u64;
@@ -511,22 +504,6 @@ impl Applier {
             | EntryPayload::Blank => {}
         }
         Vec::new()
-    }
-
-    fn record_history(&self, changes: &ChangedKeys, index: u64, is_own_entry: bool) {
-        let (context, now) = (&self.context, read_boot_time());
-        let stall_start = context.arrival_clock.find_stall_start(now, now);
-        let receipt_time = context.receipt_times.take_time(index);
-        let mut history = context.write_history.lock();
-        match receipt_time {
-            _ if is_own_entry => {
-                // An entry that is appended at the end of a stall can have been sent during it.
-                let due_at = stall_start.map(|start| start.max(receipt_time.unwrap_or(now)));
-                history.record_entry(changes, now, due_at);
-            }
-            Some(time) => history.record_entry(changes, time, None),
-            None => history.record_unknown_changes(None),
-        }
     }
 
     /// A refusal is an answer from the applied state, which its session's later reads must cover.
@@ -598,7 +575,6 @@ impl Applier {
         if let Ok(state) = AppliedState::decode(log_state) {
             state.publish_history(context);
         }
-        (context.write_history.lock()).record_unknown_changes(Some(read_boot_time()));
         (context.deletion_history.lock()).record_unknown_deletions(timestamp);
         context
             .checksums

@@ -1,7 +1,5 @@
 //! Executes the requests of one frame that have the same operation.
 
-use std::time::Duration;
-
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use smallvec::{SmallVec, smallvec};
@@ -111,13 +109,7 @@ impl Node {
     }
 
     /// Starts `requests`, which are at least one of a `kind` that [`Self::can_batch`] has accepted.
-    /// `received_at` is as in [`Self::set_write_arrival`].
-    pub fn start_batch(
-        &self,
-        kind: BatchKind,
-        requests: Vec<EncodedRequest>,
-        received_at: Option<Duration>,
-    ) -> BatchFutures {
+    pub fn start_batch(&self, kind: BatchKind, requests: Vec<EncodedRequest>) -> BatchFutures {
         let executor = self.get_executor();
         smallvec![match kind {
             BatchKind::Write => {
@@ -126,7 +118,7 @@ impl Node {
                     request.get_body().len() <= MAX_INTERACTIVE_WRITE_BYTES
                 };
                 record_interactive_requests(requests.iter().filter(is_short).count());
-                return node.start_writes(&requests, received_at);
+                return node.start_writes(&requests);
             }
             BatchKind::Search if executor.should_refuse_read(Arrival::Framed) => {
                 let mut output = BatchOutput::default();

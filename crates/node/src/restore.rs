@@ -178,7 +178,11 @@ pub(crate) async fn delete_abandoned_collections(node: Weak<LogNode>) {
             tracing::info!(collection, "deleting a collection of an abandoned restore");
             let request = DeleteCollectionRequest {
                 collection,
-                options: None,
+                // No later restore uses the name, so a late deletion is harmless.
+                options: Some(WriteOptions {
+                    at_least_once: true,
+                    ..WriteOptions::default()
+                }),
             };
             if let Err(error) = node.commit(request).await {
                 tracing::warn!(%error, "could not delete a collection of an abandoned restore");

@@ -1,5 +1,6 @@
 //! Pairs each request message with its response message, so that callers can be generic.
 
+use crate::write::require_request_id;
 use crate::{ReadOptions, ReadReceipt, WriteOptions, WriteResponse, request, response};
 
 /// A request message.
@@ -39,6 +40,12 @@ pub trait ReadOperation: Operation {
 pub trait WriteOperation: Operation<Response = WriteResponse> {
     /// Returns the write options, inserting the defaults if they are absent.
     fn get_options_mut(&mut self) -> &mut WriteOptions;
+
+    /// Returns `INVALID_ARGUMENT` if the operation requires a `request_id`, and the request has
+    /// neither one nor `at_least_once`.
+    fn check_request_id(&self) -> tidegate_core::Result<()> {
+        Ok(())
+    }
 }
 
 impl request::Body {
@@ -118,13 +125,17 @@ macro_rules! implement_read_operation {
 }
 
 macro_rules! implement_write_operation {
-    ($variant:ident: $request:ident) => {
+    ($variant:ident: $request:ident $(, check_request_id: $check:expr)?) => {
         implement_operation!($request as $variant => WriteResponse as Write, options);
 
         impl WriteOperation for crate::$request {
             fn get_options_mut(&mut self) -> &mut WriteOptions {
                 self.options.get_or_insert_default()
             }
+
+            $(fn check_request_id(&self) -> tidegate_core::Result<()> {
+                $check(self.options.as_ref())
+            })?
         }
     };
 }
@@ -155,10 +166,10 @@ implement_read_operation!(ListKeys: ListKeysRequest => ListKeysResponse);
 implement_read_operation!(FindKey: FindKeyRequest => FindKeyResponse);
 implement_write_operation!(CreateKey: CreateKeyRequest);
 implement_write_operation!(DeleteKey: DeleteKeyRequest);
-implement_write_operation!(Write: WriteRequest);
+implement_write_operation!(Write: WriteRequest, check_request_id: require_request_id);
 implement_write_operation!(CreateCollection: CreateCollectionRequest);
 implement_write_operation!(UpdateCollection: UpdateCollectionRequest);
-implement_write_operation!(DeleteCollection: DeleteCollectionRequest);
+implement_write_operation!(DeleteCollection: DeleteCollectionRequest, check_request_id: require_request_id);
 implement_write_operation!(SetAlias: SetAliasRequest);
 implement_write_operation!(DeleteAlias: DeleteAliasRequest);
 implement_write_operation!(CommitRestore: CommitRestoreRequest);

@@ -1,6 +1,21 @@
 //! What the node that commits a `WriteRequest` shares with one that passes it on.
 
+use tidegate_core::{Error, Result};
+
 use crate::{WriteOperation, WriteOptions, WriteRequest, request};
+
+/// Returns `INVALID_ARGUMENT` unless `options` has a `request_id` or `at_least_once`.
+pub(crate) fn require_request_id(options: Option<&WriteOptions>) -> Result<()> {
+    if options.is_some_and(|options| !options.request_id.is_empty() || options.at_least_once) {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(
+        "request_id is missing. Without it, a copy of this request that the network delays can apply \
+         late and undo later writes, such as a delete. Set request_id to a new UUIDv7, from a UUID \
+         library or the command `tidegate request-id`, and send the same one with each retry. To \
+         accept late copies instead, set at_least_once to true",
+    ))
+}
 
 impl WriteRequest {
     /// Returns [`WriteOptions::scope`].

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidegate_core::{Error, Result};
-use tidegate_log::host::read_boot_time;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A larger payload counts against the [`MemoryBudget`], and is parsed on the compute pool.
@@ -55,7 +54,6 @@ impl MemoryBudget {
     pub(crate) async fn wait_for_payload(self, length: usize) -> Payload {
         let semaphore = self.get_semaphore(length).clone();
         Payload {
-            received_at: Some(read_boot_time()),
             reservation: semaphore.acquire_many_owned(length as u32).await.ok(),
             ..Payload::default()
         }
@@ -69,16 +67,11 @@ pub(crate) struct Payload {
     single_chunk: Bytes,
     joined_chunks: Vec<u8>,
     reservation: Option<OwnedSemaphorePermit>,
-    /// When the node began to read it, on the boot clock.
-    pub received_at: Option<Duration>,
-    /// See [`tidegate_log::TransferTimer::get_start`]. Only a gRPC message has it.
-    pub transfer_start: Option<Duration>,
 }
 
 impl Payload {
     /// Appends `chunk`, or returns `OVERLOADED` if the budget is exhausted.
     pub(crate) fn append(&mut self, chunk: Bytes, budget: &MemoryBudget) -> Result<()> {
-        self.received_at.get_or_insert_with(read_boot_time);
         let length = self.as_slice().len() + chunk.len();
         if length > LARGE_PAYLOAD_BYTES {
             self.reserve(length, budget)?;

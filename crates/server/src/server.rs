@@ -13,7 +13,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use crate::router::Router;
 use crate::security::{Authenticator, Credentials, OriginPolicy, TlsFiles};
 use crate::service::Service;
-use crate::transport::{Acceptor, ThreadPool, ThreadPoolGuard, monitor_stalls};
+use crate::transport::{Acceptor, ThreadPool, ThreadPoolGuard};
 
 /// How long requests in progress may take to finish during a shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,7 +41,6 @@ pub struct Server {
     service: Arc<Service>,
     connections: TaskTracker,
     _acceptor: AbortOnDropHandle<()>,
-    _stall_monitor: AbortOnDropHandle<()>,
     _certificate_monitor: Option<AbortOnDropHandle<()>>,
     _threads: ThreadPoolGuard,
 }
@@ -51,7 +50,6 @@ impl Server {
     ///
     /// Fails if `listener` is reachable beyond loopback without credentials or without TLS.
     pub async fn start(listener: TcpListener, mut config: ServerConfig) -> anyhow::Result<Self> {
-        let started_at = tidegate_log::host::read_boot_time();
         let address = listener.local_addr()?;
         let is_encrypted = config.tls.is_some() || config.is_plaintext_allowed;
         config
@@ -104,11 +102,8 @@ impl Server {
             metrics: Default::default(),
             shutdown: acceptor.shutdown.clone(),
         });
-        // Requests may have waited while the node loaded its rows.
-        service.node.get_arrival_clock().record_poll(started_at);
         acceptor.router.set_service(&service)?;
         Ok(Self {
-            _stall_monitor: AbortOnDropHandle::new(tokio::spawn(monitor_stalls(service.clone()))),
             service,
             connections,
             _acceptor: acceptor_task,

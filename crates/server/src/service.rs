@@ -62,12 +62,11 @@ impl Service {
         })
     }
 
-    /// Authorizes, runs and measures one request. `received_at` is that of its [`Payload`].
+    /// Authorizes, runs and measures one request.
     pub(crate) async fn execute(
         &self,
         caller: &Caller,
         body: Option<request::Body>,
-        received_at: Option<Duration>,
     ) -> response::Body {
         let (Some(kind), Some(mut body)) = (OperationKind::from_body(body.as_ref()), body) else {
             let error = Error::invalid_argument("body must be an operation that this node knows");
@@ -83,20 +82,11 @@ impl Service {
         let refuse = |error: Error| response::Body::Error(error.into());
         let is_plain = matches!(caller, Caller::Configured(..)) && !AuditRecord::is_required(&body);
         let response = match caller.authorize(kind.get_role()) {
-            Ok(()) if is_plain => {
-                self.node
-                    .set_write_arrival(&mut body, received_at, Duration::ZERO);
-                self.node.execute(body).await
-            }
+            Ok(()) if is_plain => self.node.execute(body).await,
             // Boxed, so that the future of a plain request stays small.
-            Ok(()) => {
-                Box::pin(
-                    self.authenticator
-                        .execute_request(&self.node, caller, body, received_at),
-                )
+            Ok(()) => Box::pin(self.authenticator.execute_request(&self.node, caller, body))
                 .await
-                .unwrap_or_else(refuse)
-            }
+                .unwrap_or_else(refuse),
             Err(error) => refuse(error),
         };
         self.metrics.record(kind, &response, started_at.elapsed());
@@ -120,12 +110,9 @@ impl Service {
         );
         let run = async move {
             let request = decode(payload.as_slice())?;
-            let received_at = payload.received_at;
             let _reservation = payload.into_reservation();
-            let response = E::unwrap_response(
-                self.execute(&caller, Some(request.into_body()), received_at)
-                    .await,
-            )?;
+            let response =
+                E::unwrap_response(self.execute(&caller, Some(request.into_body())).await)?;
             let response_bytes = response.encoded_len();
             if response_bytes > LARGE_PAYLOAD_BYTES {
                 let mut charge = ResponseCharge::record(response_bytes);

@@ -1,5 +1,7 @@
 # Delayed writes without a `request_id`
 
+Status: superseded by [required-request-id.md](required-request-id.md)
+
 ## Problem
 
 Plain HTTP callers set no `request_id`, and retry on another node after a timeout. The first copy could

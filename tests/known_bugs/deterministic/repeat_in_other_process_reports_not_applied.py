@@ -9,13 +9,11 @@ import multiprocessing
 import socket
 import sys
 import threading
-import time
 import traceback
-import uuid
 from concurrent.futures import ProcessPoolExecutor
 
 import tidegate
-from cluster_harness import Cluster, wait_until
+from cluster_harness import Cluster, create_request_id, wait_until
 from import_support import FIRST_PORT, IS_CONTROL
 
 OLD_KEY, NEW_KEY = "old-key-0123456789", "new-key-0123456789"
@@ -69,7 +67,7 @@ def find_violations(cluster: Cluster) -> list[str]:
         session = client.create_session()
         session.create_collection("notes", 2)
         is_dropping_responses.set()
-        application_id = str(uuid.UUID(int=(time.time_ns() // 10**6) << 80 | 7 << 76 | 2 << 62 | 1))
+        application_id = create_request_id()
         try:
             session.upsert("notes", ["a"], [[1, 0]], timeout_ms=1000, request_id=application_id)
         except tidegate.TidegateError as error:

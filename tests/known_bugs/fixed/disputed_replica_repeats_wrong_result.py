@@ -11,21 +11,15 @@ import signal
 import sys
 import time
 import traceback
-import uuid
 
 from checksum_support import IS_CONTROL, VECTOR
-from cluster_harness import Cluster, Node, wait_until
+from cluster_harness import Cluster, Node, create_request_id, wait_until
 from membership_support import find_leader, get_status, wait_until_voting
 
 IS_REPLAY = "--replay" in sys.argv
 TEXT = "a" * 40
 # XOR with this multiple of the generator polynomial changes no CRC-32, and keeps text ASCII.
 MASK = bytes.fromhex("010000000000010000010100000000000100000001010100010100010100010101")
-
-
-def create_request_id() -> str:
-    random_bits = uuid.uuid4().int & (1 << 76) - 1
-    return str(uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | random_bits))
 
 
 def restart_with_damaged_log(node: Node) -> None:

@@ -6,14 +6,12 @@ A follower holds the duplicate while it is paused, and the purge fails for that 
 
 import http.client
 import json
-import random
 import signal
 import time
-import uuid
 from contextlib import closing
 from pathlib import Path
 
-from cluster_harness import Node, wait_until
+from cluster_harness import Node, create_request_id, wait_until
 from limits_support import IS_CONTROL, get_port, run_check
 from membership_support import create_nodes, find_leader, found_cluster
 
@@ -32,9 +30,8 @@ def find_logged_duplicate() -> str | None:
         assert leader is not None
         follower = next(node for node in nodes if node is not leader)
         purged_nodes = [node for node in nodes if node is not follower]
-        uuid7_bits = int(time.time() * 1000) << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62)
         row = {"id": "ticket", "vector": [1, 2], "attributes": {"text": DELETED_TEXT}}
-        body = {"request_id": str(uuid.UUID(int=uuid7_bits)), "upserts": [row]}
+        body = {"request_id": create_request_id(), "upserts": [row]}
         # A write with a filter is always staged.
         body["delete_filter"] = {"text": "absent"}
         with closing(http.client.HTTPConnection("127.0.0.1", follower.port)) as connection:

@@ -6,6 +6,7 @@ import traceback
 
 import grpc
 import numpy
+from cluster_harness import create_request_id
 
 IS_CONTROL = "--control" in sys.argv
 CHANNEL_OPTIONS = [
@@ -51,7 +52,7 @@ def encode_upserts(collection, ids, dimension, attributes="", timeout_ms=10000):
     return (
         encode_field(1, collection)
         + b"".join(upserts)
-        + encode_field(15, encode_field(3, timeout_ms))
+        + encode_field(15, encode_field(2, create_request_id()) + encode_field(3, timeout_ms))
     )
 
 

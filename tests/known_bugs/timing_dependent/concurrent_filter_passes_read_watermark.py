@@ -6,7 +6,7 @@ The filter matches only the stored version. With --control the upsert waits for 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster_harness import Cluster
+from cluster_harness import Cluster, create_request_id
 from limits_support import IS_CONTROL, call_unary, get_port, open_channel, run_check
 from tidegate._messages_pb2 import WriteRequest, WriteResponse
 
@@ -27,6 +27,7 @@ def find_restored_row() -> str | None:
         channel = open_channel(node)
 
         def send_write(request: WriteRequest) -> WriteResponse | None:
+            request.options.request_id = create_request_id()
             status, response = call_unary(channel, "Write", request.SerializeToString())
             return WriteResponse.FromString(response) if status == "OK" else None
 

@@ -13,6 +13,7 @@ with the same methods for asyncio.
 """
 
 from tidegate._client import Client
+from tidegate._encoding import create_request_id
 from tidegate._errors import ErrorCode, TidegateError
 from tidegate._session import AsyncSession, Session
 from tidegate._token import merge_tokens
@@ -65,5 +66,6 @@ __all__ = [
     "VectorType",
     "WriteOptions",
     "WriteResult",
+    "create_request_id",
     "merge_tokens",
 ]

@@ -168,11 +168,16 @@ def has_generated_id_marker(request_id: str) -> bool:
     return request_id.split("-")[2:3] == [f"7{_GENERATED_ID_MARKER:03x}"]
 
 
-def _create_uuid7() -> str:
+def create_request_id() -> str:
+    """Return a UUIDv7, for a caller that stores a write's `request_id` before it sends it."""
+    return _create_uuid7(marker=0)
+
+
+def _create_uuid7(marker: int = _GENERATED_ID_MARKER) -> str:
     """Return a UUID of version 7, which the standard library has only from Python 3.14."""
     unix_ms = time.time_ns() // 1_000_000
     version, variant = 7 << 76, 2 << 62
-    random_bits = _GENERATED_ID_MARKER << 64 | secrets.randbits(62)
+    random_bits = marker << 64 | secrets.randbits(62)
     return str(uuid.UUID(int=unix_ms << 80 | version | variant | random_bits))
 
 

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::disk::list_files;
 use super::runner::Runner;
-use crate::transport::Method;
+use crate::transport::{Method, add_request_id};
 use crate::wait::wait_until;
 
 const CANARY_PATH: &str = "/v1/collections/fault-canary";
@@ -129,8 +129,9 @@ impl Runner {
     }
 
     async fn write_canary(&self, vector: &[f32]) -> Result<()> {
-        let body = json!({"upserts": [{"id": "canary", "vector": vector}]});
+        let mut body = json!({"upserts": [{"id": "canary", "vector": vector}]});
         let path = format!("{CANARY_PATH}/write");
+        add_request_id(&Method::POST, &path, &mut body);
         self.cluster
             .send_admin_request(Method::POST, &path, body, None)
             .await

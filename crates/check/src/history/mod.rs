@@ -140,7 +140,7 @@ pub struct RowChanges {
     pub other_conditions: Option<(u8, Vec<(Key, Timestamp)>)>,
     /// Gives the last upsert a wrong dimension, so that the server must refuse the whole write.
     pub is_invalid: bool,
-    /// Sends the write without its `request_id`. Such a write has only one copy.
+    /// Sends the write with `at_least_once` instead of its `request_id`. Such a write has only one copy.
     pub omits_request_id: bool,
 }
 

@@ -24,7 +24,7 @@ pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
             let request_id = request_id.map(|id| id.to_string()).unwrap_or_default();
             let options = proto::WriteOptions {
                 scope: String::new(),
-                arrival: None,
+                at_least_once: request_id.is_empty(),
                 is_restore_limited: false,
                 tokens: Vec::new(),
                 token,

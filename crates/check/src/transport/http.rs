@@ -124,6 +124,7 @@ pub(super) fn encode_request(request: &Request<'_>) -> (Method, String, Value) {
         } => {
             let (method, suffix, mut body) = encode_mutation(request, mutation, timeout_ms);
             body["request_id"] = request_id.map(|id| id.to_string()).into();
+            body["at_least_once"] = request_id.is_none().then_some(true).into();
             (method, suffix, body)
         }
         RequestBody::Read(options, Query::List(_)) => {

@@ -53,7 +53,7 @@ pub struct Request<'request> {
 pub enum RequestBody<'request> {
     /// A write.
     Write {
-        /// Its `request_id`, if it has one.
+        /// Its `request_id`. Without one, the write has `at_least_once`.
         request_id: Option<uuid::Uuid>,
         /// The change.
         mutation: &'request Mutation,
@@ -149,13 +149,15 @@ impl Endpoint {
     }
 
     /// Sends `body` to `path`. For `GET` and `DELETE`, its fields become query parameters.
+    /// A request that requires a `request_id` gets a new one, unless it has one or `at_least_once`.
     pub async fn send_json(
         &self,
         method: Method,
         path: &str,
-        body: Value,
+        mut body: Value,
         timeout: Duration,
     ) -> Result<Reply, Failure> {
+        add_request_id(&method, path, &mut body);
         self.http.send_json(method, path, body, timeout).await
     }
 
@@ -196,5 +198,16 @@ impl Endpoint {
     pub async fn get_status(&self) -> Result<Value> {
         self.send_control(Method::GET, "/v1/status", Value::Null)
             .await
+    }
+}
+
+/// Adds a new `request_id` to the `body` of a write of rows or of the deletion of a collection,
+/// unless it has one or `at_least_once`. A caller that retries calls this before the first copy.
+pub fn add_request_id(method: &Method, path: &str, body: &mut Value) {
+    let is_required = path.starts_with("/v1/collections/")
+        && (method == Method::DELETE || path.ends_with("/write"));
+    let has_option = |name| path.contains(name) || !body[name].is_null();
+    if is_required && !has_option("request_id") && !has_option("at_least_once") {
+        body["request_id"] = uuid::Uuid::now_v7().to_string().into();
     }
 }

@@ -259,7 +259,9 @@ impl Step {
         if has_receipt {
             changes.upserts.push(generator.create_receipt(collection));
         }
-        changes.omits_request_id = has_receipt && self.rng.random();
+        // A node of an earlier release refuses the field `at_least_once`.
+        let is_upgraded = context.recorder.get_version(Uuid::max()) == ClusterVersion::CURRENT;
+        changes.omits_request_id = has_receipt && self.rng.random() && is_upgraded;
         let can_repeat = !changes.omits_request_id;
         let (request_id, mutation) = (Uuid::now_v7(), Mutation::Rows(changes));
 

@@ -5,6 +5,7 @@ mod cluster;
 mod connections;
 mod harness;
 mod logging;
+mod request_id;
 mod seeds;
 mod serve;
 mod shard_waits;

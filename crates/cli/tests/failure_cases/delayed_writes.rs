@@ -1,18 +1,17 @@
-//! A delayed write without a `request_id` never undoes the writes that overtook it.
+//! A late copy of a write never undoes the writes that followed its retry.
 
-use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::ops::Range;
+use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use futures::future::try_join_all;
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::rows::Key;
 use tidegate_check::transport::{Method, Reply};
 use tidegate_check::wait::wait_until;
-use tidegate_client::proto::{Upsert, WriteRequest};
-use tidegate_client::{Connection, ConnectionOptions};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
+use uuid::Uuid;
 
 use crate::fixture::*;
 
@@ -21,23 +20,54 @@ const CALLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A copy of a write can still be in transit after its `OUTCOME_UNKNOWN`.
 const OBSERVATION_TIME: Duration = Duration::from_secs(1);
 
-fn start_request(
-    client: &Client,
+/// A write whose first copy a fault delays.
+struct DelayedWrite {
     method: Method,
     suffix: &'static str,
     body: Value,
-) -> JoinHandle<Result<Reply>> {
-    let client = client.clone();
-    tokio::spawn(async move { client.call(method, suffix, body).await })
+    first_copy: JoinHandle<Result<Reply>>,
+    /// The result of the retry.
+    commit_timestamp: Value,
 }
 
-fn start_upserts(client: &Client, keys: std::ops::Range<u64>) -> JoinHandle<Result<Reply>> {
-    start_request(
-        client,
-        Method::POST,
-        "/write",
-        build_upserts(keys.map(|key| (key, key))),
-    )
+impl DelayedWrite {
+    fn start(client: &Client, method: Method, suffix: &'static str, mut body: Value) -> Self {
+        body["request_id"] = Uuid::now_v7().to_string().into();
+        let (client, copy) = (client.clone(), (method.clone(), body.clone()));
+        Self {
+            method,
+            suffix,
+            body,
+            first_copy: tokio::spawn(async move { client.call(copy.0, suffix, copy.1).await }),
+            commit_timestamp: Value::Null,
+        }
+    }
+
+    fn start_upserts(client: &Client, keys: Range<Key>) -> Self {
+        let body = build_upserts(keys.map(|key| (key, key)));
+        Self::start(client, Method::POST, "/write", body)
+    }
+
+    async fn send_retry(&mut self, client: &Client) -> Result<()> {
+        let retry = client.call_until_success(self.method.clone(), self.suffix, self.body.clone());
+        self.commit_timestamp = retry.await?["commit_timestamp"].take();
+        Ok(())
+    }
+
+    /// Checks that the first copy gets the result of the retry, or a transient error.
+    async fn check_first_copy(self) -> Result<()> {
+        match self.first_copy.await?? {
+            Reply::Success(body) => assert_eq!(body["commit_timestamp"], self.commit_timestamp),
+            reply => ensure!(
+                matches!(
+                    reply.get_error_code(),
+                    Some("UNAVAILABLE" | "OUTCOME_UNKNOWN")
+                ),
+                "{reply:?}"
+            ),
+        }
+        Ok(())
+    }
 }
 
 async fn count_rows(client: &Client) -> Result<Value> {
@@ -48,54 +78,39 @@ async fn count_rows(client: &Client) -> Result<Value> {
         .take())
 }
 
-/// Sends upserts to the node at `delayed`, which has a fault. Repeats them on the node at `healthy`,
-/// deletes their rows, and ends the fault.
-async fn check_rows_stay_deleted(
-    mut fixture: Fixture,
-    delayed: usize,
-    healthy: usize,
-    row_count: u64,
-) -> Result<()> {
-    let url = &fixture.cluster.nodes[delayed].description.url;
-    let connection = Connection::new(url, &ConnectionOptions::default())?;
-    let framed_write = WriteRequest {
-        collection: "notes".into(),
-        upserts: vec![Upsert {
-            id: "row-0".into(),
-            vector: vec![0.0; DIMENSION],
-            ..Upsert::default()
-        }],
-        ..WriteRequest::default()
-    };
-    let framed_write = tokio::spawn(async move { connection.call(framed_write).await });
-    let http_writes =
-        [1..2, 2..3, 3..row_count].map(|keys| start_upserts(&fixture.clients[delayed], keys));
+/// Sends the upserts of `key_ranges` to the node at `delayed`, which has a fault. Repeats them on the
+/// node at `healthy`, and deletes their rows.
+async fn upsert_and_delete_rows(
+    fixture: &Fixture,
+    [delayed, healthy]: [usize; 2],
+    key_ranges: impl IntoIterator<Item = Range<Key>>,
+) -> Result<Vec<DelayedWrite>> {
+    let key_ranges = Vec::from_iter(key_ranges);
+    let start_upserts = |keys| DelayedWrite::start_upserts(&fixture.clients[delayed], keys);
+    let mut writes = Vec::from_iter(key_ranges.iter().cloned().map(start_upserts));
     sleep(CALLER_TIMEOUT).await;
-    let client = fixture.clients[healthy].clone();
-    client.load_rows(0..row_count).await?;
-    client.delete_rows(0..row_count).await?;
-    fixture.cluster.heal().await?;
+    for write in &mut writes {
+        write.send_retry(&fixture.clients[healthy]).await?;
+    }
+    let keys = key_ranges.into_iter().flatten();
+    fixture.clients[healthy].delete_rows(keys).await?;
+    Ok(writes)
+}
 
-    let result = framed_write.await?;
-    ensure!(
-        result
-            .as_ref()
-            .is_err_and(|error| error.code.is_retryable()),
-        "{result:?}"
-    );
-    for write in http_writes {
-        let reply = write.await??;
-        ensure!(
-            matches!(
-                reply.get_error_code(),
-                Some("UNAVAILABLE" | "OUTCOME_UNKNOWN")
-            ),
-            "{reply:?}"
-        );
+/// Ends all faults, and checks that no first copy of `writes` restores a row.
+async fn check_rows_stay_deleted(mut fixture: Fixture, writes: Vec<DelayedWrite>) -> Result<()> {
+    fixture.cluster.heal().await?;
+    for write in writes {
+        write.check_first_copy().await?;
     }
     sleep(OBSERVATION_TIME).await;
-    assert_eq!(count_rows(&client).await?, 0);
+    assert_eq!(count_rows(&fixture.clients[0]).await?, 0);
     Ok(())
+}
+
+async fn check_delayed_upserts(fixture: Fixture, nodes: [usize; 2], row_count: Key) -> Result<()> {
+    let writes = upsert_and_delete_rows(&fixture, nodes, [0..1, 1..2, 2..row_count]).await?;
+    check_rows_stay_deleted(fixture, writes).await
 }
 
 #[tokio::test]
@@ -104,7 +119,7 @@ async fn a_paused_follower_restores_no_row() -> Result<()> {
     let (leader, follower) = fixture.find_roles().await?;
     fixture.cluster.nodes[follower].pause();
     // The last write is staged, and exceeds the socket buffers.
-    check_rows_stay_deleted(fixture, follower, leader, 6_000).await
+    check_delayed_upserts(fixture, [follower, leader], 6_000).await
 }
 
 #[tokio::test]
@@ -112,7 +127,7 @@ async fn a_paused_leader_restores_no_row() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let (leader, follower) = fixture.find_roles().await?;
     fixture.cluster.nodes[leader].pause();
-    check_rows_stay_deleted(fixture, leader, follower, 10).await
+    check_delayed_upserts(fixture, [leader, follower], 10).await
 }
 
 #[tokio::test]
@@ -120,7 +135,7 @@ async fn a_paused_index_node_restores_no_row() -> Result<()> {
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;
     fixture.cluster.nodes[1].pause();
-    check_rows_stay_deleted(fixture, 1, 0, 10).await
+    check_delayed_upserts(fixture, [1, 0], 10).await
 }
 
 #[tokio::test]
@@ -129,7 +144,19 @@ async fn a_write_that_a_partition_held_in_transit_restores_no_row() -> Result<()
     let (leader, follower) = fixture.find_roles().await?;
     let faults = json!({"blocked_inbound": [fixture.cluster.nodes[follower].description.id]});
     fixture.cluster.nodes[leader].inject_faults(faults).await?;
-    check_rows_stay_deleted(fixture, follower, leader, 10).await
+    check_delayed_upserts(fixture, [follower, leader], 10).await
+}
+
+#[tokio::test]
+async fn a_node_that_starts_during_a_partition_restores_no_row() -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    let (leader, follower) = fixture.find_roles().await?;
+    fixture.cluster.isolate_nodes(&[follower]).await?;
+    let node = &mut fixture.cluster.nodes[follower];
+    node.kill().await?;
+    node.restart()?;
+    wait_until("a status", async || node.endpoint.get_status().await).await?;
+    check_delayed_upserts(fixture, [follower, leader], 10).await
 }
 
 #[tokio::test]
@@ -137,121 +164,22 @@ async fn a_paused_node_neither_deletes_nor_creates_a_collection_again() -> Resul
     let mut fixture = Fixture::start(3).await?;
     let deletion = (Method::DELETE, json!({}));
     let creation = (Method::PUT, json!({"dimension": DIMENSION, "metric": "l2"}));
-    for (delayed, later) in [(&deletion, &creation), (&creation, &deletion)] {
+    for (delayed, later, expected_code) in [
+        (deletion.clone(), creation.clone(), None),
+        (creation, deletion, Some("NOT_FOUND")),
+    ] {
         let (leader, follower) = fixture.find_roles().await?;
+        let client = fixture.clients[leader].clone();
         fixture.cluster.nodes[follower].pause();
-        let request = start_request(
-            &fixture.clients[follower],
-            delayed.0.clone(),
-            "",
-            delayed.1.clone(),
-        );
+        let mut write = DelayedWrite::start(&fixture.clients[follower], delayed.0, "", delayed.1);
         sleep(CALLER_TIMEOUT).await;
-        for (method, body) in [delayed.clone(), later.clone()] {
-            fixture.clients[leader]
-                .call_until_success(method, "", body)
-                .await?;
-        }
+        write.send_retry(&client).await?;
+        client.call_until_success(later.0, "", later.1).await?;
         fixture.recover().await?;
-        let reply = request.await??;
-        assert_eq!(reply.get_error_code(), Some("UNAVAILABLE"), "{delayed:?}");
+        write.check_first_copy().await?;
+        let reply = client.call_until_final(Method::GET, "", json!({"consistency": "strong"}));
+        assert_eq!(reply.await?.get_error_code(), expected_code);
     }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_delayed_write_applies_unless_it_conflicts() -> Result<()> {
-    let mut fixture = Fixture::start(3).await?;
-    let (leader, follower) = fixture.find_roles().await?;
-    fixture.cluster.nodes[follower].pause();
-    let upsert = start_upserts(&fixture.clients[follower], 0..1);
-    let delete = json!({"delete_filter": {"version": 1}});
-    let delete = start_request(&fixture.clients[follower], Method::POST, "/write", delete);
-    sleep(CALLER_TIMEOUT).await;
-    fixture.clients[leader].load_rows(1..2).await?;
-    fixture.recover().await?;
-    assert_eq!(upsert.await??.get_error_code(), None);
-    let reply = delete.await??;
-    assert_eq!(reply.get_error_code(), Some("UNAVAILABLE"));
-    ensure!(format!("{reply:?}").contains("was delayed"), "{reply:?}");
-    assert_eq!(count_rows(&fixture.clients[leader]).await?, 2);
-    Ok(())
-}
-
-/// A busy machine stalls the nodes, which then rightly refuse writes of a contended row. So a refusal
-/// is allowed only at a stall that the clients have measured. The simulation's `concurrent-writes`
-/// scenario has no stalls, and allows no refusal.
-#[tokio::test]
-async fn every_node_accepts_writes_of_a_contended_row_despite_lag_and_wrong_clocks() -> Result<()> {
-    const WRITE_COUNT: usize = 100;
-    const STALL_DURATION: Duration = Duration::from_millis(200);
-    let mut fixture =
-        Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_shards(1, 1)).await?;
-    let (_, follower) = fixture.find_roles().await?;
-    let faults = json!({"log_delay_ms": 600, "clock_offset_ms": -3_600_000});
-    fixture.cluster.nodes[follower]
-        .inject_faults(faults)
-        .await?;
-    // Every client writes until the end, so a stall of any node delays some reply.
-    let unfinished_count = Cell::new(fixture.clients.len());
-    let write_repeatedly = async |client| {
-        let (mut writes, mut start_time) = (Vec::new(), Instant::now());
-        while unfinished_count.get() > 0 {
-            let reply = start_upserts(client, 0..1).await??;
-            let end_time = Instant::now();
-            writes.push((
-                std::mem::replace(&mut start_time, end_time),
-                end_time,
-                reply,
-            ));
-            unfinished_count.update(|count| count - usize::from(writes.len() == WRITE_COUNT));
-        }
-        anyhow::Ok(writes)
-    };
-    // The follower learns of the last tick long after the leader applied it.
-    sleep(Duration::from_secs(2)).await;
-    let writes = try_join_all(fixture.clients.iter().map(write_repeatedly)).await?;
-    // On a slow disk every reply counts as a stall, which alone would allow any refusal.
-    for (index, writes) in writes.iter().enumerate() {
-        ensure!(
-            (writes.iter()).any(|(_, _, reply)| reply.get_error_code().is_none()),
-            "node {index} refused all of its {} writes",
-            writes.len()
-        );
-    }
-    let writes = Vec::from_iter(writes.into_iter().flatten());
-    let stalls = Vec::from_iter(
-        writes
-            .iter()
-            .filter(|(start, end, _)| *end - *start >= STALL_DURATION),
-    );
-    println!("{} of {} writes were slow", stalls.len(), writes.len());
-    for (start_time, end_time, reply) in &writes {
-        let is_stalled = (stalls.iter())
-            .any(|(start, end, _)| start <= end_time && *start_time <= *end + STALL_DURATION);
-        match reply.get_error_code() {
-            None => {}
-            Some("UNAVAILABLE" | "OUTCOME_UNKNOWN") if is_stalled => {}
-            Some(_) => bail!("{reply:?}"),
-        }
-    }
-    Ok(())
-}
-
-/// Repeats the upsert of row 0 on `client` after `timeout`, and deletes the row.
-async fn retry_and_delete_row(client: &Client, timeout: Duration) -> Result<()> {
-    sleep(timeout).await;
-    client.load_rows(0..1).await?;
-    client.delete_rows(0..1).await.map(drop)
-}
-
-/// Ends all faults, and checks that `upsert` fails and restores no row.
-async fn check_upsert_fails(mut fixture: Fixture, upsert: JoinHandle<Result<Reply>>) -> Result<()> {
-    fixture.cluster.heal().await?;
-    let reply = upsert.await??;
-    ensure!(reply.get_error_code().is_some(), "{reply:?}");
-    sleep(OBSERVATION_TIME).await;
-    assert_eq!(count_rows(&fixture.clients[0]).await?, 0);
     Ok(())
 }
 
@@ -259,14 +187,13 @@ async fn check_restarted_leader(is_killed: bool, clock_jump_ms: i64) -> Result<(
     let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3)).await?;
     let (leader, follower) = fixture.find_roles().await?;
     fixture.cluster.nodes[follower].pause();
-    let upsert = start_upserts(&fixture.clients[follower], 0..1);
     for index in (0..3).filter(|&index| index != follower) {
         let faults = json!({"clock_offset_ms": clock_jump_ms});
         fixture.cluster.nodes[index].inject_faults(faults).await?;
     }
-    retry_and_delete_row(&fixture.clients[leader], CALLER_TIMEOUT).await?;
+    let writes = upsert_and_delete_rows(&fixture, [follower, leader], [0..1, 1..3]).await?;
     // Later writes flush the commit position of the delete, so that a start replays it.
-    for key in 1..4 {
+    for key in 3..6 {
         fixture.clients[leader].delete_rows([key]).await?;
     }
     for index in (0..3).filter(|&index| index != follower) {
@@ -278,7 +205,7 @@ async fn check_restarted_leader(is_killed: bool, clock_jump_ms: i64) -> Result<(
         node.restart()?;
         count_rows(&fixture.clients[index]).await?;
     }
-    check_upsert_fails(fixture, upsert).await
+    check_rows_stay_deleted(fixture, writes).await
 }
 
 #[tokio::test]
@@ -295,51 +222,4 @@ async fn a_leader_change_after_a_jump_of_most_clocks_restores_no_row() -> Result
 #[tokio::test]
 async fn a_leader_whose_checkpoint_covers_the_delete_restores_no_row() -> Result<()> {
     check_restarted_leader(false, 0).await
-}
-
-#[tokio::test]
-async fn a_node_that_starts_during_a_partition_restores_no_row() -> Result<()> {
-    let mut fixture = Fixture::start(3).await?;
-    let (leader, follower) = fixture.find_roles().await?;
-    fixture.cluster.isolate_nodes(&[follower]).await?;
-    let node = &mut fixture.cluster.nodes[follower];
-    node.kill().await?;
-    node.restart()?;
-    wait_until("a status", async || node.endpoint.get_status().await).await?;
-    let upsert = start_upserts(&fixture.clients[follower], 0..1);
-    retry_and_delete_row(&fixture.clients[leader], CALLER_TIMEOUT / 2).await?;
-    check_upsert_fails(fixture, upsert).await
-}
-
-#[tokio::test]
-async fn a_write_behind_the_batches_that_a_partition_holds_restores_no_row() -> Result<()> {
-    let mut fixture = Fixture::start(3).await?;
-    let (leader, follower) = fixture.find_roles().await?;
-    fixture.cluster.isolate_nodes(&[follower]).await?;
-    for _ in 0..32 {
-        let body = json!({"deletes": ["absent"]});
-        start_request(&fixture.clients[follower], Method::POST, "/write", body);
-        sleep(Duration::from_millis(4)).await;
-    }
-    let upsert = start_upserts(&fixture.clients[follower], 0..1);
-    // The follower forgets its leader only after 700 ms.
-    retry_and_delete_row(&fixture.clients[leader], CALLER_TIMEOUT / 2).await?;
-    check_upsert_fails(fixture, upsert).await
-}
-
-#[tokio::test]
-async fn a_creation_that_waits_for_the_collection_count_restores_no_collection() -> Result<()> {
-    let mut fixture = Fixture::start(3).await?;
-    let (leader, follower) = fixture.find_roles().await?;
-    fixture.cluster.isolate_nodes(&[follower]).await?;
-    let settings = json!({"dimension": DIMENSION, "metric": "l2"});
-    let creation = start_request(&fixture.clients[follower], Method::PUT, "", settings);
-    sleep(CALLER_TIMEOUT).await;
-    let client = &fixture.clients[leader];
-    client
-        .call_until_success(Method::DELETE, "", json!({}))
-        .await?;
-    fixture.cluster.heal().await?;
-    assert_eq!(creation.await??.get_error_code(), Some("UNAVAILABLE"));
-    Ok(())
 }

@@ -344,10 +344,11 @@ async fn comparisons_continue_while_commit_timestamps_lead_the_clock() -> Result
     fixture.cluster.nodes[0]
         .inject_faults(json!({"clock_offset_ms": 3_600_000}))
         .await?;
-    let write = build_upserts([(0, 0)]);
-    fixture.clients[0]
-        .call_until_success(Method::POST, "/write", write)
-        .await?;
+    let mut write = build_upserts([(0, 0)]);
+    // The id has the time of the cluster, whose first 48 bits are milliseconds.
+    let request_id = uuid::Uuid::now_v7().as_u128() + (3_600_000 << 80);
+    write["request_id"] = uuid::Uuid::from_u128(request_id).to_string().into();
+    fixture.clients[0].write(write).await?;
     fixture.recover().await?;
     assert!(fixture.verify_all_nodes().await?.1.is_empty());
     Ok(())

@@ -44,6 +44,7 @@ async fn a_write_through_a_lagging_node_gets_the_type_of_the_recreated_collectio
             collection: "notes".into(),
             upserts: (0..row_count).map(create_row).collect(),
             options: Some(WriteOptions {
+                request_id: uuid::Uuid::now_v7().to_string(),
                 timeout_ms: Some(60_000),
                 ..WriteOptions::default()
             }),

@@ -19,7 +19,6 @@ mod monitoring;
 mod nested_paths;
 mod preconditions;
 mod purge;
-mod queued_writes;
 mod repeats;
 mod restarts;
 mod shard_commands;

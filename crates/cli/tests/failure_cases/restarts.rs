@@ -269,9 +269,11 @@ async fn a_loading_node_forwards_reads_and_writes_that_have_a_request_id() -> Re
     })
     .await?;
     search["on_lag"] = "wait".into();
+    let mut write_without_id = build_upserts([(0, 1)]);
+    write_without_id["at_least_once"] = true.into();
     for (suffix, body, expected) in [
         ("/search", search, "NOT_READY"),
-        ("/write", build_upserts([(0, 1)]), "UNAVAILABLE"),
+        ("/write", write_without_id, "UNAVAILABLE"),
     ] {
         let reply = client.call(Method::POST, suffix, body).await?;
         assert_eq!(reply.get_error_code(), Some(expected));

@@ -4,8 +4,10 @@ use anyhow::{Result, anyhow};
 use serde_json::{Value, json};
 use tidegate_check::rows::{QueryVector, generate_vector};
 use tidegate_check::transport::{Method, Reply};
+use tidegate_proto::WriteOptions;
 use tidegate_proto::request::Body;
 use tidegate_proto::{SearchRequest, Upsert, WriteRequest};
+use uuid::Uuid;
 
 use crate::fixture::*;
 
@@ -104,10 +106,13 @@ async fn non_finite_values_are_refused_or_scored_finitely() -> Result<()> {
         "-1e38",
     ] {
         let vector = format!("[{}]", [literal; DIMENSION].join(","));
+        let request_id = Uuid::now_v7();
         for (path, text) in [
             (
                 &write_path,
-                format!(r#"{{"upserts": [{{"id": "row-100", "vector": {vector}}}]}}"#),
+                format!(
+                    r#"{{"upserts": [{{"id": "row-100", "vector": {vector}}}], "request_id": "{request_id}"}}"#
+                ),
             ),
             (&search_path, format!(r#"{{"vector": {vector}, "k": 30}}"#)),
         ] {
@@ -130,6 +135,10 @@ async fn non_finite_values_are_refused_or_scored_finitely() -> Result<()> {
             Body::Write(WriteRequest {
                 collection: collection.clone(),
                 upserts,
+                options: Some(WriteOptions {
+                    request_id: Uuid::now_v7().to_string(),
+                    ..WriteOptions::default()
+                }),
                 ..WriteRequest::default()
             }),
             Body::Search(SearchRequest {

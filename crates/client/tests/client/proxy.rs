@@ -154,23 +154,3 @@ async fn a_proxy_renews_only_its_own_request_id_by_the_clock_of_the_cluster() {
         );
     }
 }
-
-#[tokio::test]
-async fn a_proxy_does_not_repeat_an_overtaken_write() {
-    for (earlier_error, expected_code) in [
-        (Error::unavailable("scripted"), ErrorCode::Unavailable),
-        (
-            Error::outcome_unknown("scripted"),
-            ErrorCode::OutcomeUnknown,
-        ),
-    ] {
-        let cluster = MockCluster::start(1).await;
-        cluster.set_behavior(&Behavior::Fail(Error::overtaken_write()));
-        let failure = Behavior::Fail(earlier_error);
-        cluster.nodes[0].lock().next_behaviors.push(failure);
-        let client = cluster.connect().await;
-        let result = client.write(WriteRequest::default(), &Route::Any).await;
-        assert_eq!(result.unwrap_err().code, expected_code);
-        assert_eq!(cluster.count_received(), [2]);
-    }
-}

@@ -53,7 +53,6 @@ impl ReplicatedLog {
     async fn query_leader(&self, request: Request, deadline: Instant) -> Option<Response> {
         let context = self.context.clone();
         let call = async move {
-            let _query_guard = context.leader_queries.subscribe();
             while !super::is_cut_off(&context) {
                 match context
                     .call_leader(Lane::Forwarding, request.clone(), FORWARD_TIMEOUT)

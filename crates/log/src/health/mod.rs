@@ -80,11 +80,6 @@ impl HealthMonitor {
             .map_or(timeout, |peer| peer.extend_timeout(timeout))
     }
 
-    /// Returns the shortest recent round trip to `replica`.
-    pub(crate) fn find_min_round_trip(&self, replica: ReplicaId) -> Option<Duration> {
-        self.peers.lock().get(&replica)?.find_min_round_trip()
-    }
-
     /// Returns the shortest recent round trip to each peer that has one.
     pub(crate) fn list_round_trips(&self) -> BTreeMap<ReplicaId, Duration> {
         let peers = self.peers.lock();

@@ -5,6 +5,8 @@
 //! build logs it without effect, and checks nothing. See `journal/decisions/log/leader-preconditions.md`.
 
 mod deletions;
+mod refusal;
+mod unapplied;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::LazyLock;
@@ -19,7 +21,8 @@ use tidegate_store::Snapshot;
 
 pub(crate) use self::deletions::{DeletionHistory, EntryDeletions};
 use self::deletions::{list_upserts, may_delete_rows};
-use crate::arrival::{CommandPositions, Refusals, decode_commands, is_renaming};
+use self::refusal::Refusals;
+pub(crate) use self::unapplied::UnappliedBatches;
 use crate::batch::{CommandBatch, CommandBatchBuilder};
 use crate::context::Context;
 use crate::queue::RETRY_AFTER_MS;
@@ -90,6 +93,18 @@ fn decode_trailer(trailer: &[u8]) -> Option<Preconditions> {
         Operation::SetMetadata(update) => postcard::from_bytes(update.value?).ok(),
         _ => None,
     }
+}
+
+/// Returns the commands of `batch` with their aliases resolved, by index.
+fn decode_commands<'a>(
+    batch: &'a CommandBatch,
+    snapshot: &'a Snapshot,
+) -> impl Iterator<Item = (usize, Command<'a>)> {
+    batch.iter().enumerate().filter_map(|(index, bytes)| {
+        let mut command = Command::decode(bytes).ok()?;
+        command.collection = snapshot.resolve_alias(command.collection);
+        Some((index, command))
+    })
 }
 
 /// Why a command is not appended.
@@ -207,7 +222,8 @@ impl LogEnd<'_> {
                 | Operation::DropCollection
                 | Operation::DeleteAlias => is_same_collection,
                 Operation::SetAlias(name) => is_same_collection || name == sent_name,
-                _ => is_renaming(&other.operation),
+                Operation::CommitRestore(_) | Operation::CommitRestoreWithAliases(..) => true,
+                _ => false,
             }
         };
         if self.unapplied.iter().any(may_change_names) {
@@ -266,12 +282,11 @@ pub(crate) struct CheckedBatch {
 }
 
 impl CheckedBatch {
-    /// Removes the trailers from `batch`, refuses the commands whose preconditions fail, and adjusts
-    /// the indexes of `positions`. The caller must append `batch` without a wait.
+    /// Removes the trailers from `batch`, and refuses the commands whose preconditions fail.
+    /// The caller must append `batch` without a wait.
     pub(crate) fn check_preconditions(
         context: &Context,
         batch: &mut CommandBatch,
-        positions: &mut CommandPositions,
         repeats: &Repeats,
     ) -> Self {
         if !batch.iter().any(is_trailer) {
@@ -280,7 +295,7 @@ impl CheckedBatch {
         // A batch leaves this list only after it has been applied, so the list is read first.
         let batches = context.unapplied_batches.list_batches();
         let snapshot = context.store.pin_latest();
-        let commands = (batches.iter()).flat_map(|(batch, _)| decode_commands(batch, &snapshot));
+        let commands = (batches.iter()).flat_map(|batch| decode_commands(batch, &snapshot));
         let mut end = LogEnd {
             context,
             snapshot: &snapshot,
@@ -335,7 +350,6 @@ impl CheckedBatch {
         drop((commands, end));
         *batch = builder.finish();
         let removed = Refusals::new(removed);
-        removed.adjust_positions(positions);
         Self { removed, queries }
     }
 

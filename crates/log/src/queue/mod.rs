@@ -14,7 +14,6 @@ use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::pending::{Pending, Waiter};
 use self::state::{BatchCost, FULL_BATCH_BYTES, QueueState};
-use crate::arrival::Arrival;
 use crate::batch::BatchPart;
 use crate::host::read_boot_time;
 
@@ -58,14 +57,12 @@ impl CommandQueue {
     pub(crate) fn push<T>(
         &self,
         part: BatchPart,
-        arrivals: Vec<(usize, Arrival)>,
         deadline: Instant,
         create_waiter: fn(oneshot::Sender<T>) -> Waiter,
     ) -> Result<oneshot::Receiver<T>> {
         let (sender, receiver) = oneshot::channel();
         let item = Pending {
             part,
-            arrivals,
             deadline,
             waiter: Some(create_waiter(sender)),
             queued_at: read_boot_time(),
@@ -189,9 +186,7 @@ mod tests {
         let (queue, now) = (CommandQueue::default(), Instant::now());
         for batch_index in 0..10 {
             let part = BatchPart::Command(vec![0; FULL_BATCH_BYTES].into());
-            let mut receiver = queue
-                .push(part, Vec::new(), now + timeout, create_waiter)
-                .unwrap();
+            let mut receiver = queue.push(part, now + timeout, create_waiter).unwrap();
             assert!(queue.take_batch(now, false).0.is_empty());
             assert!(receiver.try_recv().is_ok(), "batch {batch_index} is stuck");
         }

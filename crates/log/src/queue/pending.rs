@@ -7,7 +7,6 @@ use tidegate_core::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::RETRY_AFTER_MS;
-use crate::arrival::{Arrival, ArrivalClock};
 use crate::batch::BatchPart;
 use crate::raft_types::CommandResults;
 use crate::transport::RequestError;
@@ -25,8 +24,6 @@ pub(crate) enum Waiter {
 /// Commands that wait for their results.
 pub(crate) struct Pending {
     pub(crate) part: BatchPart,
-    /// By ascending index of their commands in `part`.
-    pub(crate) arrivals: Vec<(usize, Arrival)>,
     pub(crate) deadline: Instant,
     /// `None` once the waiter has been answered.
     pub(crate) waiter: Option<Waiter>,
@@ -59,13 +56,6 @@ impl Pending {
         }
     }
 
-    /// Notes that no leader has taken the part, so that its wait from `since` is not an ordinary one.
-    pub(crate) fn mark_delayed(&mut self, clock: &ArrivalClock, since: Duration) {
-        for (_, arrival) in &mut self.arrivals {
-            clock.mark_delayed(arrival, since);
-        }
-    }
-
     /// Tells a remote waiter that this node is not the leader. Returns whether the part is still
     /// pending.
     pub(super) fn refuse_if_remote(&mut self) -> bool {
@@ -76,12 +66,9 @@ impl Pending {
         self.waiter.is_some()
     }
 
-    /// Fails the part if its deadline has passed, or if its caller has left and may retry without a
-    /// `request_id`. Returns whether it is still pending.
+    /// Fails the part if its deadline has passed. Returns whether it is still pending.
     pub(super) fn expire_unsent(&mut self, now: Instant) -> bool {
-        let is_abandoned = !self.arrivals.is_empty()
-            && matches!(&self.waiter, Some(Waiter::Local(sender)) if sender.is_closed());
-        if self.deadline <= now || is_abandoned {
+        if self.deadline <= now {
             let message = "no leader accepted the write within the timeout";
             self.fail(Error::unavailable(message).with_retry_after_ms(RETRY_AFTER_MS));
         }

@@ -179,7 +179,6 @@ mod tests {
         static ZEROS: [u8; FULL_BATCH_BYTES] = [0; FULL_BATCH_BYTES];
         Pending {
             part: BatchPart::Command(Bytes::from_static(&ZEROS[..size_bytes])),
-            arrivals: Vec::new(),
             deadline: Instant::now(),
             waiter: None,
             queued_at,

@@ -18,7 +18,6 @@ use super::PEER_PREAMBLE;
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Lane, NodeDescription, NodeDetails, Request, RequestError, Response};
 use super::no_log::is_no_log_error;
-use super::upload::PROGRESS_REPORT_ID;
 use crate::config::{Member, ReplicaId, parse_socket_address};
 use crate::context::Context;
 use crate::host::{self, Socket};
@@ -267,11 +266,6 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Returns whether the peer's build understands the messages of `version`.
-    pub(crate) fn supports_version(&self, version: tidegate_core::ClusterVersion) -> bool {
-        self.peer_build.max_cluster_version >= version.to_number()
-    }
-
     /// Queues a request that gets no response. It is lost if the connection closes.
     pub(crate) fn send(&self, request: Request) {
         drop(self.requests.send((u64::MAX, request)));
@@ -328,9 +322,6 @@ async fn run_connection(
                 // The request may have had an effect.
                 let error = Error::outcome_unknown("the peer is in an epoch of another branch");
                 envelope.body = Err(error.into());
-            }
-            if link.lane == Lane::Forwarding && envelope.id == PROGRESS_REPORT_ID {
-                crate::arrival::record_upload_progress(&link.context, link.peer);
             }
             let mut table = calls.table.lock();
             table.reply_count += 1;

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::{BuildVersion, Error, Timestamp};
 
 use super::PeerError;
-use crate::arrival::{CommandPositions, LogTime};
 use crate::batch::CommandBatch;
 use crate::branch::Branch;
 use crate::checksums::{ChecksumReport, CollectionChecksums};
@@ -172,9 +171,9 @@ pub(crate) enum Request {
     CountCollections,
     /// Needs cluster version 4.
     FetchOutcomes(OutcomeRequest),
-    /// Like `Forward`, with the arrivals of some commands. It needs a build with cluster version 4.
-    ForwardWithPositions(CommandBatch, CommandPositions),
-    /// Asks for the present position of the node's log. It needs a build with cluster version 4.
+    /// Only release 0.4 sends it. It is served like `Forward`, and its second field is ignored.
+    ForwardWithPositions(CommandBatch, Vec<(usize, u64, i64, bool)>),
+    /// Only release 0.4 sends it, and accepts [`Response::Done`] as the reply.
     FetchPosition,
     /// Needs cluster version 4.
     Difference(DifferenceRequest),
@@ -329,7 +328,8 @@ pub(crate) enum Response {
         term: u32,
         results: CommandResults,
     },
-    Position(LogTime),
+    /// Holds the position of a reply of release 0.4.
+    RetiredPosition,
     Difference(DifferenceResponse),
 }
 
@@ -433,6 +433,30 @@ pub(crate) enum MembershipChange {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_forwarded_batch_of_release_0_4_decodes() {
+        #[derive(Serialize)]
+        struct LogTime {
+            clock_id: u64,
+            time_ms: i64,
+            is_fault_start: bool,
+        }
+        const VARIANT_INDEX: u32 = 37;
+        let position = LogTime {
+            clock_id: u64::MAX,
+            time_ms: -300,
+            is_fault_start: true,
+        };
+        let message = (
+            VARIANT_INDEX,
+            CommandBatch::default(),
+            vec![(200_usize, position)],
+        );
+        let bytes = postcard::to_stdvec(&message).unwrap();
+        let (request, rest) = postcard::take_from_bytes(&bytes).unwrap();
+        assert!(matches!(request, Request::ForwardWithPositions(..)) && rest.is_empty());
+    }
 
     #[test]
     fn only_a_vote_that_deposes_the_leader_ends_its_replication() {

@@ -11,7 +11,6 @@ mod no_log;
 mod server;
 mod threads;
 mod tls;
-mod upload;
 
 pub(crate) use client::{CONTROL_TIMEOUT, Connection, Peer, PeerError, PeerPool};
 pub(crate) use message::{

@@ -7,19 +7,16 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 
 use tokio::sync::mpsc;
-use tokio_util::io::InspectReader;
 use tokio_util::sync::DropGuard;
 
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
 use super::tls::PeerTls;
-use super::upload::{PROGRESS_REPORT_ID, UploadMonitor};
 use crate::context::Context;
-use crate::host::{Socket, read_boot_time};
+use crate::host::Socket;
 use crate::replication::{RelayFetcher, assemble_append, receive_fragment};
 use crate::service;
 
@@ -92,18 +89,10 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
     let (reader, writer) = tokio::io::split(socket);
     let (reply_sender, reply_queue) = mpsc::unbounded_channel();
     let fetcher = RelayFetcher::default();
-    let upload = Mutex::new(UploadMonitor::default());
-    let reader = InspectReader::new(reader, |bytes| {
-        if link.lane == Lane::Forwarding && upload.lock().record_bytes(bytes, read_boot_time()) {
-            drop(reply_sender.send((PROGRESS_REPORT_ID, Ok(Response::Done))));
-        }
-    });
     let dispatch = async {
         let requests = link
             .receive::<Request>(reader)
-            .try_filter_map(|envelope| {
-                std::future::ready(Ok(intercept_request(link, &upload, envelope)))
-            })
+            .try_filter_map(|envelope| std::future::ready(Ok(intercept_request(link, envelope))))
             .map_ok(|envelope| complete_append(link, &fetcher, envelope).map(Ok))
             .try_buffered(MAX_INCOMPLETE_APPENDS);
         let mut requests = pin!(requests);
@@ -139,11 +128,7 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
 }
 
 /// Does what must not wait behind earlier requests. Returns `envelope` unless it is a fragment.
-fn intercept_request(
-    link: &Link,
-    upload: &Mutex<UploadMonitor>,
-    mut envelope: Envelope<Request>,
-) -> Option<Envelope<Request>> {
+fn intercept_request(link: &Link, envelope: Envelope<Request>) -> Option<Envelope<Request>> {
     match envelope.body {
         _ if !link.is_from_own_cluster(&envelope) => {}
         Request::Fragment(fragment) => {
@@ -152,13 +137,6 @@ fn intercept_request(
         }
         Request::Append(_) | Request::RelayedAppend(_) | Request::StripedAppend(_) => {
             link.context.detector.record_contact(link.peer);
-        }
-        Request::ForwardWithPositions(_, ref mut positions) => {
-            let (clock, now) = (&link.context.arrival_clock, read_boot_time());
-            let transfer_start = upload.lock().timer.get_start(now);
-            for (_, position) in positions {
-                *position = clock.receive_position(*position, transfer_start, now);
-            }
         }
         Request::Ping => link.context.health.record_ping(link.peer),
         _ => {}

@@ -35,7 +35,6 @@ pub(crate) use self::loss::is_unreadable_log;
 pub(crate) use self::peer_logs::{PeerLog, fetch_peer_log};
 pub(crate) use self::record_file::RecordFile;
 use self::writer::Writer;
-use crate::arrival::ReceiptTimes;
 use crate::faults::LogFaults;
 use crate::raft_types::{Entry, LogId, StoredMembership, Vote, to_position};
 use crate::rejoin::{Fence, FlushedState};
@@ -90,7 +89,6 @@ struct Shared {
     record_file: Option<Arc<RecordFile>>,
     /// The store whose rows are prefetched for appended entries.
     store: OnceLock<Weak<Store>>,
-    receipt_times: OnceLock<Arc<ReceiptTimes>>,
 }
 
 /// A handle to the open log. Clones share it.
@@ -128,11 +126,6 @@ impl Drop for WalGuard {
 impl Wal {
     pub(crate) fn downgrade(&self) -> WeakWal {
         WeakWal(Arc::downgrade(&self.shared))
-    }
-
-    /// Makes every later append record its time in `times`.
-    pub(crate) fn record_receipts(&self, times: &Arc<ReceiptTimes>) {
-        self.shared.receipt_times.get_or_init(|| Arc::clone(times));
     }
 
     /// Makes every later append prefetch the rows of `store` that its entries update.
@@ -177,7 +170,6 @@ impl Wal {
             flush_requested: Condvar::new(),
             record_file: options.record_file.clone(),
             store: OnceLock::new(),
-            receipt_times: OnceLock::new(),
         });
         let writer = Writer::create(shared.clone(), options, log.segments)?;
         let thread = if let Some(simulator) = crate::host::get_simulator() {

@@ -73,10 +73,6 @@ impl RaftLogStorage<Types> for Wal {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let mut entries = entries.into_iter().peekable();
-        if let Some((times, first)) = self.shared.receipt_times.get().zip(entries.peek()) {
-            times.record_append(first.log_id.index, crate::host::read_boot_time());
-        }
         let mut state = self.shared.state.lock();
         for entry in entries {
             if let Some(store) = self.shared.store.get() {

@@ -2,7 +2,6 @@
 
 mod capacity;
 mod checksums;
-mod delayed_writes;
 mod epochs;
 mod failed_steps;
 mod failover;

@@ -19,7 +19,7 @@ async fn a_queued_delete_refuses_only_the_writes_of_its_row() {
     let log = node.get_log();
     let submit_upsert = |id| {
         let command = encode_write(&[id], &[]);
-        log.submit_checked_write(command, None, Some(&preconditions), deadline)
+        log.submit_checked_write(command, Some(&preconditions), deadline)
     };
     let (earlier, delete, refused, other, plain) = tokio::join!(
         submit_upsert("a"),
@@ -48,7 +48,7 @@ async fn a_repeated_creation_does_not_delay_an_update_of_text_attributes() {
     let update = encode_command(Operation::SetTextAttributes(vec!["title".to_owned()]));
     let (creation, update) = tokio::join!(
         log.submit(encode_create_collection(), deadline),
-        log.submit_checked_write(update, None, Some(&preconditions), deadline),
+        log.submit_checked_write(update, Some(&preconditions), deadline),
     );
     assert!(creation.unwrap().timestamp < update.unwrap().timestamp);
 }

@@ -13,7 +13,7 @@ use tidegate_core::{
     ClusterIdentity, ClusterVersion, Error, ErrorCode, Result, SessionToken, Timestamp, Watermark,
 };
 use tidegate_log::host::read_boot_time;
-use tidegate_log::{ArrivalClock, EpochStart, Freshness, Identity, LogTime, RequiredVersion};
+use tidegate_log::{EpochStart, Freshness, Identity, RequiredVersion};
 use tidegate_proto::{HeartbeatResponse, LogNode, PullChangesRequest, PullChangesResponse};
 use tidegate_shard::coordinator::Link;
 use tidegate_shard::{ChangeSource, ShardKey, ShardMap, SketchTable};
@@ -53,7 +53,6 @@ pub(super) struct ClusterView {
     /// Whether the log node that answered last requires [`ClusterVersion::CURRENT`].
     is_log_node_upgraded: AtomicBool,
     pub freshness: Freshness,
-    pub arrival_clock: ArrivalClock,
     pub membership: watch::Sender<Membership>,
     pub leader_id: ArcSwap<Option<String>>,
     pub links: Arc<LinkSettings>,
@@ -102,7 +101,6 @@ impl ClusterView {
             version_timestamp: VersionTimestamp::default(),
             is_log_node_upgraded: AtomicBool::new(false),
             freshness: Freshness::default(),
-            arrival_clock: ArrivalClock::default(),
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
             has_routes: AtomicBool::new(false),
@@ -294,15 +292,6 @@ impl ClusterView {
         if let Some((confirmation, time)) = answer.confirmation.zip(confirmed_at) {
             self.freshness
                 .record_proof(time, Timestamp(confirmation.timestamp));
-        }
-        if let Some(clock_id) = answer.position_clock_id {
-            let position = LogTime::new(clock_id, answer.position_time_ms);
-            let round_trip = Duration::from_millis(answer.position_round_trip_ms.into());
-            self.arrival_clock.record_position(
-                position,
-                sent_at.saturating_sub(round_trip),
-                read_boot_time(),
-            );
         }
         self.has_shared_backlog
             .store(answer.has_shared_backlog, Ordering::Relaxed);
@@ -533,10 +522,6 @@ impl super::IndexNode {
         copy.shard
             .get_sketches()
             .filter(|_| !copy.lacks_membership())
-    }
-
-    pub(crate) fn get_arrival_clock(&self) -> &ArrivalClock {
-        &self.cluster.arrival_clock
     }
 
     /// Returns the highest cluster version that a log node has reported.

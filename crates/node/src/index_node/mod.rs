@@ -230,16 +230,13 @@ impl IndexNode {
         log_node.ok_or_else(|| Error::unavailable(CUTOFF_MESSAGE))
     }
 
-    async fn proxy_write<W: WriteOperation>(&self, mut request: W) -> response::Body {
+    async fn proxy_write<W: WriteOperation>(&self, request: W) -> response::Body {
+        // The forwarder adds an id, which covers only the copies that this node sends.
+        if let Err(error) = request.check_request_id() {
+            return wrap_result::<W>(Err(error));
+        }
         if self.cluster.is_cut_off() {
             return wrap_result::<W>(Err(Error::unavailable(CUTOFF_MESSAGE)));
-        }
-        if crate::writes::has_unanchored_arrival(request.get_options_mut())
-            && !self.is_ready_for_writes()
-        {
-            return wrap_result::<W>(Err(Error::unavailable(
-                "the write has no request_id, and this index node has not reached a leader since its start",
-            )));
         }
         let create_request_id = || self.cluster.create_request_id();
         let response = self

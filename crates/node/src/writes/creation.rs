@@ -16,7 +16,7 @@ impl LogNode {
         &self,
         mut request: CreateCollectionRequest,
     ) -> Result<WriteResponse> {
-        let write = PreparedWrite::new(&mut request, &self.replica.log, Instant::now())?;
+        let write = PreparedWrite::new(&mut request, Instant::now())?;
         self.resolve_required_version(&write).await?;
         // Below, FAILED_PRECONDITION stands for a refusal by the limit.
         let required_version = Command::decode(&write.command)?
@@ -73,7 +73,7 @@ impl LogNode {
         if !is_restore_limited(&request.options) {
             return self.commit(request).await;
         }
-        let write = PreparedWrite::new(&mut request, &self.replica.log, Instant::now())?;
+        let write = PreparedWrite::new(&mut request, Instant::now())?;
         self.resolve_required_version(&write).await?;
         self.wait_for_acknowledged_writes(write.deadline).await?;
         let Err(refusal) = check_restored_count(&self.replica.store.pin_latest(), &request) else {

@@ -1,7 +1,7 @@
 //! The single-row writes of one frame, as one submission to the log.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::ready;
@@ -12,7 +12,6 @@ use tidegate_proto::WriteRequest;
 use tidegate_proto::wire::EncodedRequest;
 
 use super::PreparedWrite;
-use super::arrival::find_stalled_arrival;
 use crate::batch::{BatchFutures, decode_request};
 use crate::gate::GateSource;
 use crate::{BatchOutput, LogNode, RequestKind, wrap_result};
@@ -22,26 +21,13 @@ const RESPONSE_BYTES: usize = 432;
 
 impl LogNode {
     /// Submits the writes that need not wait. Each of the others continues alone.
-    pub(crate) fn start_writes(
-        self: &Arc<Self>,
-        requests: &[EncodedRequest],
-        received_at: Option<Duration>,
-    ) -> BatchFutures {
+    pub(crate) fn start_writes(self: &Arc<Self>, requests: &[EncodedRequest]) -> BatchFutures {
         let (mut decoded, mut output) = (WriteRequest::default(), BatchOutput::default());
         let (mut writes, now) = (Vec::with_capacity(requests.len()), Instant::now());
         let snapshot = self.replica.store.pin_latest();
-        let clock = self.replica.log.get_arrival_clock();
-        let stalled_arrival = received_at.and_then(|time| find_stalled_arrival(clock, time));
         for request in requests {
-            let mut write = decode_request(request, &mut decoded).and_then(|()| {
-                if stalled_arrival.is_some()
-                    && let options = decoded.options.get_or_insert_default()
-                    && options.request_id.is_empty()
-                {
-                    options.arrival = stalled_arrival;
-                }
-                PreparedWrite::new(&mut decoded, &self.replica.log, now)
-            });
+            let mut write = decode_request(request, &mut decoded)
+                .and_then(|()| PreparedWrite::new(&mut decoded, now));
             if let Ok(write) = &mut write {
                 self.reader
                     .request_counter
@@ -92,15 +78,10 @@ impl LogNode {
             .iter()
             .map(|(_, write)| size_of::<u32>() + write.command.len());
         let mut batch = CommandBatchBuilder::with_capacity(sizes.sum());
-        let mut arrivals = Vec::new();
-        for (index, (_, write)) in writes.iter().enumerate() {
-            arrivals.extend(write.arrival.map(|arrival| (index, arrival)));
+        for (_, write) in &writes {
             batch.push(|bytes| bytes.extend_from_slice(&write.command));
         }
-        let outcomes = self
-            .replica
-            .log
-            .submit_batch(batch.finish(), arrivals, deadline);
+        let outcomes = self.replica.log.submit_batch(batch.finish(), deadline);
         let node = Arc::clone(self);
         outcomes.map(move |outcomes| {
             let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); writes.len()]);

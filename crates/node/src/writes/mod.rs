@@ -1,7 +1,6 @@
 //! The path of every write: validation, encoding, the log and the new token.
 
 mod admission;
-mod arrival;
 mod commands;
 mod creation;
 mod framed;
@@ -18,13 +17,12 @@ use tidegate_core::validation::{parse_request_id, parse_timeout};
 use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
-use tidegate_log::{Arrival, Preconditions, ReplicatedLog, may_grow_data};
+use tidegate_log::{Preconditions, may_grow_data};
 use tidegate_proto::{WriteOperation, WriteResponse};
 use tidegate_store::RequestState;
 use tokio::time::sleep;
 
 pub(crate) use self::admission::WriteAdmission;
-pub(crate) use self::arrival::has_unanchored_arrival;
 use crate::LogNode;
 use crate::gate::GateSource;
 use crate::space::ShardMemoryReservation;
@@ -87,8 +85,6 @@ struct PreparedWrite {
     /// Present if the write is invalid in this release. `command` is then its outcome query.
     refusal: Option<Box<Error>>,
     request_id: Option<[u8; 16]>,
-    /// Absent if the caller has set a `request_id`.
-    arrival: Option<Arrival>,
     sent_token: Option<SessionToken>,
     preconditions: Option<Box<Preconditions>>,
     own_rows: SmallVec<[RowKey; 2]>,
@@ -99,7 +95,7 @@ struct PreparedWrite {
 
 impl PreparedWrite {
     /// Checks everything about `request` that does not depend on stored state.
-    fn new(request: &mut impl LogWrite, log: &ReplicatedLog, now: Instant) -> Result<Self> {
+    fn new(request: &mut impl LogWrite, now: Instant) -> Result<Self> {
         let options = request.get_options_mut();
         let sent_token = options.parse_tokens()?;
         let request_id = (!options.request_id.is_empty())
@@ -107,7 +103,6 @@ impl PreparedWrite {
             .transpose()?
             .map(|id| id.into_bytes());
         let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
-        let arrival = arrival::find_arrival(log.get_arrival_clock(), options);
         let mut preconditions = request.get_preconditions().map(Box::new);
         if let Some((preconditions, token)) = preconditions.as_mut().zip(sent_token.as_ref()) {
             preconditions.require_token(token)?;
@@ -123,8 +118,8 @@ impl PreparedWrite {
             }
             Err(error) => return Err(error),
         };
+        request.check_request_id()?;
         Ok(Self {
-            arrival,
             preconditions: preconditions.filter(|checks| **checks != Preconditions::default()),
             deadline: now + timeout,
             command: command.into(),
@@ -144,7 +139,7 @@ impl PreparedWrite {
 
 impl LogNode {
     pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
-        let mut write = PreparedWrite::new(&mut request, &self.replica.log, Instant::now())?;
+        let mut write = PreparedWrite::new(&mut request, Instant::now())?;
         drop(request);
         if write.command.len() > LARGE_COMMAND_BYTES {
             // The first poll may run on a thread of idle priority, which must take no lock of the log.
@@ -474,13 +469,8 @@ impl LogNode {
             None => None,
         };
         let (log, preconditions) = (&self.replica.log, preconditions.as_deref());
-        log.submit_checked_write(
-            command.clone(),
-            write.arrival,
-            preconditions,
-            write.deadline,
-        )
-        .await
+        log.submit_checked_write(command.clone(), preconditions, write.deadline)
+            .await
     }
 
     async fn propose_with_backpressure(

@@ -272,7 +272,6 @@ impl LogNode {
             return self.fetch_first_result(write).await.map(Some);
         }
         let preparation = preparation.map_err(|error| match error.code {
-            _ if error.is_overtaken_write() => error,
             _ if error.message == DamagedRow.to_replica_error().message => error,
             // Only the commit changes rows, and it has not been sent.
             ErrorCode::OutcomeUnknown | ErrorCode::Unavailable => Error::unavailable(

@@ -77,7 +77,7 @@ fn decoding_in_place_agrees_with_the_generated_code() {
             tokens: vec!["other".into()],
             token: "token".into(),
             request_id: "request".into(),
-            arrival: Some(Default::default()),
+            at_least_once: true,
             is_restore_limited: true,
             timeout_ms: Some(1),
             scope: "{}".into(),

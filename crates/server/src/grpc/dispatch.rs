@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,7 +17,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::cancellation::RunningReads;
 use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
 use super::pending::{Completion, PendingRequests};
-use super::sender_queue::check_undated_request;
 use crate::endpoint::OperationKind;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
 use crate::security::Caller;
@@ -33,8 +32,6 @@ pub(super) struct RequestGroup {
     kind: Option<BatchKind>,
     pub requests: Vec<EncodedRequest>,
     pub size_bytes: usize,
-    received_at: Option<Duration>,
-    transfer_start: Option<Duration>,
     reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
 
@@ -62,15 +59,12 @@ static STAGING_FINDER: std::sync::LazyLock<memchr::memmem::Finder<'static>> =
         memchr::memmem::Finder::new(tidegate_core::command::restore::STAGING_PREFIX)
     });
 
-/// Returns the requests of the frame in `payload`, in groups. `is_undated` says that they may be
-/// older than its `received_at`.
+/// Returns the requests of the frame in `payload`, in groups.
 pub(super) fn split_frame(
     service: &Service,
     caller: &Caller,
     payload: Payload,
-    is_undated: bool,
 ) -> Result<Vec<RequestGroup>> {
-    let (received_at, transfer_start) = (payload.received_at, payload.transfer_start);
     let (frame, reservation) = payload.into_parts();
     let reservation = reservation.map(Arc::new);
     let (mut groups, mut request_count) = (Vec::<RequestGroup>::new(), 0);
@@ -106,8 +100,6 @@ pub(super) fn split_frame(
                 kind,
                 requests: Vec::with_capacity(kind.map_or(1, |_| MAX_BATCH_SEARCHES)),
                 size_bytes: 0,
-                received_at,
-                transfer_start,
                 reservation: reservation.clone(),
             });
         }
@@ -123,10 +115,6 @@ pub(super) fn split_frame(
     wire::split_frame(&frame, add_request)
         .map_err(|error| Error::invalid_argument(format!("invalid RequestFrame: {error}")))?;
     check_element_count("RequestFrame", request_count)?;
-    if is_undated {
-        let mut requests = groups.iter().flat_map(|group| &group.requests);
-        requests.try_for_each(check_undated_request)?;
-    }
     Ok(groups)
 }
 
@@ -135,8 +123,6 @@ pub(super) struct StartedGroup {
     service: Arc<Service>,
     reads: Arc<RunningReads>,
     pub size_bytes: usize,
-    received_at: Option<Duration>,
-    transfer_start: Option<Duration>,
     started_at: Instant,
     _reservation: Option<Arc<OwnedSemaphorePermit>>,
 }
@@ -154,8 +140,6 @@ impl RequestGroup {
             service: Arc::clone(service),
             reads: Arc::clone(&pending.reads),
             size_bytes: self.size_bytes,
-            received_at: self.received_at,
-            transfer_start: self.transfer_start,
             started_at: Instant::now(),
             _reservation: self.reservation,
         });
@@ -163,10 +147,7 @@ impl RequestGroup {
             .kind
             .filter(|_| service.authenticator.is_verified(caller))
         {
-            for output in service
-                .node
-                .start_batch(kind, self.requests, self.received_at)
-            {
+            for output in service.node.start_batch(kind, self.requests) {
                 let group = Arc::clone(&group);
                 let finish = move |output| group.finish_batch(kind.into(), output);
                 pending.push(output.map(finish).boxed());
@@ -234,12 +215,9 @@ impl StartedGroup {
                 body: Some(request::Body::CancelReads(cancellation)),
                 ..
             }) => self.reads.cancel_reads(&cancellation.ids),
-            Ok(Request { id, mut body }) => {
-                if let Some((body, start)) = body.as_mut().zip(self.transfer_start) {
-                    self.service.node.receive_write_arrival(body, start);
-                }
+            Ok(Request { id, body }) => {
                 let is_read = body.as_ref().is_some_and(request::Body::is_read);
-                let response = pin!(self.service.execute(&caller, body, self.received_at));
+                let response = pin!(self.service.execute(&caller, body));
                 match is_read {
                     true => self.reads.run_read(id, response).await,
                     false => response.await,
@@ -316,8 +294,6 @@ mod tests {
                 kind: None,
                 requests: vec![request],
                 size_bytes: 0,
-                received_at: None,
-                transfer_start: None,
                 reservation: None,
             });
         };

@@ -15,8 +15,6 @@ use futures::future::BoxFuture;
 use http_body::Body as _;
 use prost::Message;
 use tidegate_core::{Error, Result};
-use tidegate_log::TransferTimer;
-use tidegate_log::host::read_boot_time;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
 use tokio::time::Sleep;
@@ -79,7 +77,6 @@ pub(super) struct MessageReader {
     unread_chunk: Bytes,
     /// The length of the body so far.
     pub received_bytes: u64,
-    transfer_timer: TransferTimer,
     prefix: Vec<u8>,
     payload: Payload,
     /// Absent if a message that exceeds the budget is refused.
@@ -100,7 +97,6 @@ impl MessageReader {
             max_message_bytes,
             unread_chunk: Bytes::new(),
             received_bytes: 0,
-            transfer_timer: TransferTimer::default(),
             prefix: Vec::with_capacity(PREFIX_BYTES),
             payload: Payload::default(),
             waiting_streams: None,
@@ -143,8 +139,7 @@ impl MessageReader {
                 };
                 (self.payload, self.reserving, self.waiting_permit) = (payload, None, None);
             }
-            if let Some(mut payload) = self.consume_chunk()? {
-                payload.transfer_start = Some(self.transfer_timer.get_start(read_boot_time()));
+            if let Some(payload) = self.consume_chunk()? {
                 self.timeout = None;
                 return Poll::Ready(Ok(Some(payload)));
             }
@@ -156,8 +151,6 @@ impl MessageReader {
                 Poll::Ready(Some(Ok(frame))) => {
                     self.unread_chunk = frame.into_data().unwrap_or_default();
                     self.received_bytes += self.unread_chunk.len() as u64;
-                    self.transfer_timer
-                        .record_read(read_boot_time(), !is_between_messages);
                 }
                 Poll::Ready(None) if is_between_messages => return Poll::Ready(Ok(None)),
                 Poll::Ready(_) => {

@@ -8,7 +8,6 @@ mod framing;
 mod health;
 mod multiplex;
 mod pending;
-mod sender_queue;
 mod standard_services;
 
 use std::convert::Infallible;
@@ -106,7 +105,6 @@ async fn serve_call(
                 max_request_bytes,
                 waiting_streams,
                 reports_uploads,
-                parts.extensions.get().cloned().unwrap_or_default(),
             );
             create_response(Body::new(stream))
         }

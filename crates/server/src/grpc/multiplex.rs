@@ -27,11 +27,10 @@ use super::create_trailers;
 use super::dispatch::{GroupQueue, RequestGroup, split_frame};
 use super::framing::{MessageReader, PREFIX_BYTES, WaitingStreams, create_prefix};
 use super::pending::{Completion, PendingRequests};
-use super::sender_queue::SenderQueue;
-use crate::payload::{BULK_PAYLOAD_BYTES, Payload};
+use crate::payload::BULK_PAYLOAD_BYTES;
 use crate::security::Caller;
 use crate::service::Service;
-use crate::transport::{Backlog, BlockingStall, set_bulk_connection};
+use crate::transport::set_bulk_connection;
 
 /// A frame has this much room for other requests beside one of the largest size.
 const EXTRA_FRAME_BYTES: usize = 4 << 20;
@@ -115,8 +114,6 @@ pub(super) struct MultiplexStream {
     caller: Caller,
     max_request_bytes: usize,
     reader: MessageReader,
-    backlog: Backlog,
-    sender_queue: SenderQueue,
     upload_reporter: Option<UploadReporter>,
     /// A bulk frame on its thread pool.
     splitting: Option<BoxFuture<'static, Result<Vec<RequestGroup>>>>,
@@ -142,7 +139,6 @@ impl MultiplexStream {
         max_request_bytes: usize,
         waiting_streams: WaitingStreams,
         reports_uploads: bool,
-        blocking_stall: BlockingStall,
     ) -> Self {
         Self {
             reader: MessageReader::new(
@@ -156,8 +152,6 @@ impl MultiplexStream {
             caller,
             max_request_bytes,
             upload_reporter: reports_uploads.then(UploadReporter::default),
-            backlog: Backlog::default(),
-            sender_queue: SenderQueue::new(blocking_stall),
             splitting: None,
             frame_tail: None,
             queued: GroupQueue::default(),
@@ -168,33 +162,6 @@ impl MultiplexStream {
             outcome: None,
             is_finished: false,
         }
-    }
-
-    /// Polls for the next frame, which it dates by the start of the stream's backlog.
-    fn poll_payload(&mut self, context: &mut Context) -> Poll<Result<Option<Payload>>> {
-        let mut poll = self.reader.poll_message(context);
-        match &mut poll {
-            Poll::Ready(Ok(Some(Payload {
-                received_at: Some(time),
-                ..
-            }))) => *time = self.backlog.record_data(*time),
-            Poll::Pending if !self.reader.has_partial_message() => {
-                self.backlog.record_pending_read();
-            }
-            _ => {}
-        }
-        poll
-    }
-
-    /// Returns whether the frame in `payload` may be older than its `received_at`.
-    fn record_frame(&mut self, payload: &Payload) -> bool {
-        let (clock, size_bytes) = (
-            self.service.node.get_arrival_clock(),
-            payload.as_slice().len(),
-        );
-        payload
-            .received_at
-            .is_some_and(|time| self.sender_queue.record_frame(clock, time, size_bytes))
     }
 
     /// Queues the requests of every frame that has arrived, within the in-flight limits.
@@ -209,18 +176,16 @@ impl MultiplexStream {
                 self.splitting = None;
                 groups?
             } else {
-                match self.poll_payload(context)? {
+                match self.reader.poll_message(context)? {
                     Poll::Ready(Some(payload)) if payload.as_slice().len() > BULK_PAYLOAD_BYTES => {
                         let (service, caller) = (self.service.clone(), self.caller.clone());
                         let size_bytes = payload.as_slice().len();
-                        let is_undated = self.record_frame(&payload);
-                        let split = move || split_frame(&service, &caller, payload, is_undated);
+                        let split = move || split_frame(&service, &caller, payload);
                         self.splitting = Some(self.service.spawn_compute(size_bytes, split));
                         continue;
                     }
                     Poll::Ready(Some(payload)) => {
-                        let is_undated = self.record_frame(&payload);
-                        split_frame(&self.service, &self.caller, payload, is_undated)?
+                        split_frame(&self.service, &self.caller, payload)?
                     }
                     Poll::Ready(None) => {
                         self.outcome = Some(Ok(()));

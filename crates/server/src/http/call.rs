@@ -23,7 +23,6 @@ use crate::endpoint::Endpoint;
 use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_size_error, create_timeout_error};
 use crate::security::{Caller, Role};
 use crate::service::Service;
-use crate::transport::BacklogStart;
 
 /// An HTTP client cannot see that a URL has passed to another cluster, so the node checks for it.
 pub(crate) static CLUSTER_ID_HEADER: HeaderName = HeaderName::from_static("tidegate-cluster-id");
@@ -66,7 +65,6 @@ pub(super) struct Call {
     method: Method,
     uri: Uri,
     body: Body,
-    backlog_start: Option<BacklogStart>,
 }
 
 impl FromRequest<Arc<Service>> for Call {
@@ -79,7 +77,6 @@ impl FromRequest<Arc<Service>> for Call {
         check_node_id(service, &parts.headers)?;
         Ok(Self {
             caller,
-            backlog_start: parts.extensions.get().copied(),
             method: parts.method,
             service: service.clone(),
             uri: parts.uri,
@@ -181,9 +178,6 @@ impl Call {
     async fn read_payload(&mut self) -> HttpResult<Payload> {
         let read = async {
             let mut payload = Payload::default();
-            let backlog_start = self.backlog_start.map(|start| start.time);
-            payload.received_at =
-                backlog_start.or_else(|| Some(tidegate_log::host::read_boot_time()));
             loop {
                 let remaining_length = self.body.size_hint().lower() as usize;
                 let length = remaining_length.saturating_add(payload.as_slice().len());

@@ -10,7 +10,7 @@ use tidegate_core::ErrorCode;
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::error::{ErrorResponse, get_status_code};
-use super::options::{Consistency, MaxStalenessMs, OnLag, RequestId, TimeoutMs};
+use super::options::{AtLeastOnce, Consistency, MaxStalenessMs, OnLag, RequestId, TimeoutMs};
 use super::tokens::Token;
 
 #[derive(OpenApi)]
@@ -24,6 +24,7 @@ use super::tokens::Token;
         ErrorResponse,
         Token,
         RequestId,
+        AtLeastOnce,
         TimeoutMs,
         OnLag,
         Consistency,

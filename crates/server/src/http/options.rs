@@ -14,11 +14,17 @@ pub(super) type Vector = BoundedList<f32, MAX_DIMENSION>;
 pub(super) type RowList<T> = BoundedList<T, MAX_IDS_PER_REQUEST>;
 
 /// A UUIDv7 of the current time. Copies of a write with one `request_id` apply at most once.
+/// A write of rows and the deletion of a collection require it, unless `at_least_once` is true.
 #[derive(Default, Deserialize, ToSchema)]
 #[schema(
-    pattern = "^([0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[0-9a-fA-F]{4}-[0-9a-fA-F]{12})?$"
+    pattern = "^([0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[0-9a-fA-F]{4}-[0-9a-fA-F]{12})?$",
+    example = "01a31b7e-5c00-7d3a-9b1e-6f0c2a4d8e57"
 )]
 pub(super) struct RequestId(pub String);
+
+/// Allows a request without a `request_id`. A late copy of it can then apply, and undo later writes.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+pub(super) struct AtLeastOnce(pub bool);
 
 /// The longest wait, in milliseconds: for a read's watermark (default 1000), or for a write's
 /// commit (default 5000).
@@ -92,6 +98,7 @@ macro_rules! define_write_request {
             $($fields)*
             token: Option<$crate::http::tokens::Token>,
             request_id: Option<$crate::http::options::RequestId>,
+            at_least_once: Option<$crate::http::options::AtLeastOnce>,
             timeout_ms: Option<$crate::http::options::TimeoutMs>,
         }
 
@@ -99,7 +106,7 @@ macro_rules! define_write_request {
             $visibility fn take_options(&mut self) -> Option<tidegate_proto::WriteOptions> {
                 let token = self.token.take().unwrap_or_default();
                 Some(tidegate_proto::WriteOptions {
-                    arrival: None,
+                    at_least_once: self.at_least_once.is_some_and(|value| value.0),
                     is_restore_limited: false,
                     scope: String::new(),
                     token: token.single,

@@ -337,10 +337,7 @@ async fn get_status(mut call: Call) -> HttpResult {
     let service = Arc::clone(&call.service);
     let respond = async move {
         let request = proto::StatusRequest {}.into_body();
-        let response = call
-            .service
-            .execute(&call.caller, Some(request), None)
-            .await;
+        let response = call.service.execute(&call.caller, Some(request)).await;
         let mut status = NodeStatus::from(proto::StatusRequest::unwrap_response(response)?);
         let page = status
             .indexes

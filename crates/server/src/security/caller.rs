@@ -1,15 +1,11 @@
 //! Who has sent a request, and what the node does about that before and after running it.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use tidegate_core::{Error, ErrorCode, Result};
-use tidegate_log::MIN_STALL_DURATION;
-use tidegate_log::host::read_boot_time;
 use tidegate_node::Node;
 use tidegate_proto::{request, response};
 
@@ -24,9 +20,8 @@ use crate::startup::is_read;
 pub(crate) enum Caller {
     /// Has the configured key with this index, or needs none.
     Configured(usize, Role),
-    /// Has a key of the log, which may be revoked at any time. The range is that of its
-    /// authentication on the boot clock, during which its requests were not read.
-    Stored(Arc<StoredKey>, Range<Duration>),
+    /// Has a key of the log, which may be revoked at any time.
+    Stored(Arc<StoredKey>),
 }
 
 impl Caller {
@@ -34,7 +29,7 @@ impl Caller {
     pub(crate) fn authorize(&self, required: Role) -> Result<()> {
         match self {
             Self::Configured(_, role) => role.authorize(required),
-            Self::Stored(key, _) => key.role.authorize(required),
+            Self::Stored(key) => key.role.authorize(required),
         }
     }
 
@@ -42,7 +37,7 @@ impl Caller {
     pub(crate) fn get_limits(&self) -> Option<&KeyLimits> {
         match self {
             Self::Configured(..) => None,
-            Self::Stored(key, _) => key.limits.as_ref(),
+            Self::Stored(key) => key.limits.as_ref(),
         }
     }
 
@@ -77,7 +72,7 @@ impl Authenticator {
         let key = self
             .cache
             .find_cached_key(parse_bearer_key(authorization)?)?;
-        let caller = Caller::Stored(key, Range::default());
+        let caller = Caller::Stored(key);
         self.is_verified(&caller).then_some(caller)
     }
 
@@ -90,9 +85,8 @@ impl Authenticator {
         };
         let key = parse_bearer_key(authorization);
         let (name, key) = key.and_then(parse_key_name).zip(key).ok_or(refusal)?;
-        let started_at = read_boot_time();
         let key = Box::pin(self.cache.load_key(name, key)).await;
-        key.map(|key| Caller::Stored(key, started_at..read_boot_time()))
+        key.map(Caller::Stored)
             .map_err(|error| convert_lag_error(error, is_read(&request.method, request.uri.path())))
     }
 
@@ -100,13 +94,13 @@ impl Authenticator {
     pub(crate) fn is_verified(&self, caller: &Caller) -> bool {
         match caller {
             Caller::Configured(..) => true,
-            Caller::Stored(key, _) => self.cache.check_lease(key),
+            Caller::Stored(key) => self.cache.check_lease(key),
         }
     }
 
     /// Fails unless `caller` is still valid. A stream calls this for each request or message.
     pub(crate) async fn verify_caller(&self, caller: &Caller, is_read: bool) -> Result<()> {
-        let Caller::Stored(key, _) = caller else {
+        let Caller::Stored(key) = caller else {
             return Ok(());
         };
         let result = self.cache.verify_key(key).await;
@@ -117,7 +111,7 @@ impl Authenticator {
     pub(crate) fn get_key_name(&self, caller: &Caller) -> Option<String> {
         match caller {
             Caller::Configured(index, _) => self.api_keys.describe_key(*index),
-            Caller::Stored(key, _) => Some(key.name.clone()),
+            Caller::Stored(key) => Some(key.name.clone()),
         }
     }
 
@@ -127,20 +121,8 @@ impl Authenticator {
         node: &Node,
         caller: &Caller,
         mut request: request::Body,
-        received_at: Option<Duration>,
     ) -> Result<response::Body> {
-        let started_at = read_boot_time();
         self.verify_caller(caller, request.is_read()).await?;
-        let mut receipt = received_at.unwrap_or(started_at);
-        let mut wait = read_boot_time().saturating_sub(started_at);
-        // The later requests of a stream did not wait for its authentication.
-        if let Caller::Stored(_, period) = caller
-            && receipt < period.end + MIN_STALL_DURATION
-        {
-            receipt = receipt.min(period.start);
-            wait += period.end.saturating_sub(period.start);
-        }
-        node.set_write_arrival(&mut request, Some(receipt), wait);
         if let Some(limits) = caller.get_limits() {
             limits.restrict_request(&mut request)?;
         }

@@ -61,8 +61,8 @@ impl Operation {
         })
     }
 
-    /// Returns the timeout of the request if it may be forwarded. A loading node cannot measure
-    /// delays in log time, so only a `request_id` keeps a held write from undoing a later one.
+    /// Returns the timeout of the request if it may be forwarded. A write needs a `request_id`, which
+    /// makes a late copy harmless.
     pub fn find_forwarding_timeout(&self, parts: &Parts, body: &[u8]) -> Option<Duration> {
         let options: Options = match self.decode_grpc {
             Some(decode) => decode(body.get(GRPC_PREFIX_BYTES..)?)?,

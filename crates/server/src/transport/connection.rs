@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::header::{AUTHORIZATION, CONNECTION};
-use axum::http::{HeaderValue, Request, Version};
+use axum::http::header::AUTHORIZATION;
+use axum::http::{Request, Version};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use http_body::{Body as _, SizeHint};
@@ -20,7 +20,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use rustix::process::{Resource, getrlimit};
 use tidegate_core::Error;
-use tidegate_log::host::read_boot_time;
 use tidegate_log::{NoLogResponder, PEER_PREAMBLE};
 use tidegate_node::ResponseCharge;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -30,7 +29,6 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::backlog::{Backlog, BacklogStream};
 use super::connection_table::{ConnectionTable, Registration, compute_client_limit};
 use super::executor::InlineExecutor;
 use super::linger::LingeringBody;
@@ -179,12 +177,6 @@ impl Acceptor {
         }
     }
 
-    /// Returns the start of the node's first stall that had not ended at `time` on the boot clock.
-    fn find_stall_start(&self, time: Duration) -> Option<Duration> {
-        let clock = self.router.get_service()?.node.get_arrival_clock();
-        clock.find_stall_start(time, read_boot_time())
-    }
-
     /// Serves HTTP/1.1 or HTTP/2 on `stream`. With a `refusal`, every request gets that error.
     async fn serve_http<S>(
         self: Arc<Self>,
@@ -209,32 +201,14 @@ impl Acceptor {
                 .err()
                 .map(encode_error)
         };
-        let backlog = Arc::<parking_lot::Mutex<Backlog>>::default();
-        let acceptor = self.clone();
-        let stream = BacklogStream {
-            stream,
-            backlog: backlog.clone(),
-            find_stall_start: move |time| acceptor.find_stall_start(time),
-        };
         let stream =
             SheddingStream::new(stream, unsent_frames.response_count.clone(), refuse_search);
-        let handler = service_fn(|mut request: Request<Incoming>| {
+        let handler = service_fn(|request: Request<Incoming>| {
             if !has_request.swap(true, Ordering::Relaxed) {
                 registration.establish();
             }
             // An HTTP/2 connection may carry ordinary requests beside a bulk one.
             let is_sequential = request.version() < Version::HTTP_2;
-            let backlog_start = is_sequential.then(|| backlog.lock().get_start()).flatten();
-            if let Some(start) = backlog_start {
-                request.extensions_mut().insert(start);
-            }
-            let must_close = backlog_start.map(|start| {
-                let (backlog, acceptor) = (backlog.clone(), self.clone());
-                move || {
-                    backlog.lock().may_have_filled_window(start)
-                        && acceptor.find_stall_start(start.time).is_some()
-                }
-            });
             let select_thread = move |size: SizeHint| {
                 if is_sequential && size.lower() > BULK_PAYLOAD_BYTES as u64 {
                     set_bulk_connection(true);
@@ -244,8 +218,6 @@ impl Acceptor {
             select_thread(request.size_hint());
             let is_grpc = is_grpc_request(&request);
             let request = if is_grpc {
-                let blocking_stall = backlog.lock().get_blocking_stall();
-                request.extensions_mut().insert(blocking_stall);
                 request.map(Body::new)
             } else {
                 request.map(|body| Body::new(LingeringBody::new(body)))
@@ -264,11 +236,7 @@ impl Acceptor {
                 select_thread(body.size_hint());
                 ChargedBody::new(body, frames)
             };
-            account.wrap_future(response.map(move |mut response| {
-                if must_close.is_some_and(|must_close| must_close()) {
-                    let close = HeaderValue::from_static("close");
-                    response.headers_mut().insert(CONNECTION, close);
-                }
+            account.wrap_future(response.map(move |response| {
                 log_refusal(&response, is_grpc, address);
                 Ok::<_, Infallible>(response.map(charge_body))
             }))

@@ -1,6 +1,5 @@
 //! Sockets and threads: one port for HTTP/1.1, HTTP/2, TLS and the peer protocol.
 
-mod backlog;
 mod connection;
 mod connection_table;
 mod executor;
@@ -8,12 +7,9 @@ mod linger;
 mod pool;
 mod shedding;
 mod socket;
-mod stall_monitor;
 mod unsent;
 
-pub(crate) use backlog::{Backlog, BacklogStart, BlockingStall, MIN_RECEIVE_WINDOW_BYTES};
 pub(crate) use connection::Acceptor;
 pub(crate) use connection_table::check_file_limit;
 pub(crate) use pool::set_bulk_connection;
 pub(crate) use pool::{ThreadPool, ThreadPoolGuard};
-pub(crate) use stall_monitor::monitor_stalls;

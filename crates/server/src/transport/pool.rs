@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidegate_scheduler::{WorkClass, watch_current_thread, yield_cpu};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -206,15 +206,6 @@ impl ThreadPool {
         F: Future<Output: Send> + Send + 'static,
     {
         spawn_cancellable(&self.handshake_handle, handshake).await
-    }
-
-    /// Runs a future from `create_future` on each thread that serves connections.
-    pub(super) async fn run_on_io_threads<F>(&self, create_future: impl Fn() -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let runtimes = self.io_threads.iter().chain([&self.bulk_io_handle]);
-        join_all(runtimes.map(|runtime| spawn_cancellable(runtime, create_future()))).await;
     }
 
     /// Returns the number of I/O threads that connections are assigned to.

@@ -222,8 +222,7 @@ impl TestNode {
         self.http.request(method, format!("{}{path}", self.url))
     }
 
-    /// Sends `body`, with a `request_id` if it is a write. A node that has stalled may refuse a write
-    /// without one, because it cannot tell that the write followed the previous one.
+    /// Sends `body`, with a `request_id` if it is a write.
     pub async fn send(&self, method: Method, path: &str, body: impl ToString) -> Reply {
         let (mut path, mut body) = (path.to_owned(), body.to_string());
         add_request_id(&method, &mut path, &mut body);

@@ -2,7 +2,6 @@
 
 mod aliases;
 mod batches;
-mod default_options;
 mod deletes;
 mod float16;
 mod forwarding;
@@ -18,6 +17,7 @@ mod overload;
 mod own_rows;
 mod proxy;
 mod readiness;
+mod request_ids;
 mod security;
 mod sharding;
 mod standard_services;

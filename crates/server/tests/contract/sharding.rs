@@ -23,7 +23,7 @@ const ROW_COUNT: usize = 300;
 
 pub struct ShardedCluster {
     log_node: TestNode,
-    index_nodes: Vec<TestNode>,
+    pub index_nodes: Vec<TestNode>,
 }
 
 impl ShardedCluster {

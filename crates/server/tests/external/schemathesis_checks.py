@@ -3,6 +3,7 @@
 import re
 
 import schemathesis
+from request_ids import create_request_id
 from schemathesis import GenerationMode
 
 # Refusals of input that the schema allows.
@@ -11,6 +12,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
         [
             r"^INVALID_TOKEN: ",
             r"^REQUEST_EXPIRED: ",
+            r"request_id is missing",
             r"but the collection has dimension",
             r"is a zero vector",
             r"has no text_attributes|a search with text takes no score_threshold",
@@ -20,7 +22,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"length in bytes must be",
             r"magnitude of at most 1e17|number out of range",
             r"expected a decimal timestamp",
-            r"vector and id are both set|vector dimension must be",
+            r"vector and id are both set|vector dimension must be|a search needs a vector",
             r"^INVALID_ARGUMENT: (searches\[\d+\](\.|: ))?(delete_|delete_if\.)?filter\b",
             r"^INVALID_ARGUMENT: cursor\b",
             r"group_size \d+ needs group_by|k times group_size must be",
@@ -29,6 +31,13 @@ STATE_DEPENDENT_REFUSAL = re.compile(
         ]
     )
 )
+
+
+@schemathesis.hook
+def before_call(context, case, kwargs):
+    """Gives a write without a `request_id` a current one, which no schema can generate."""
+    if case.path.endswith("/write") and isinstance(case.body, dict):
+        case.body.setdefault("request_id", create_request_id())
 
 
 @schemathesis.check

@@ -12,6 +12,7 @@ import promql_parser as promql
 import pytest
 import requests
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
+from request_ids import create_request_id
 
 # The labels of one time series, including `__name__` and `__type__`.
 Series = dict[str, str]
@@ -86,7 +87,8 @@ def generate_series(urls: list[str]) -> list[Series]:
         session.put(
             collection_url, json={"dimension": DIMENSION, "metric": "l2"}
         ).raise_for_status()
-        session.post(f"{collection_url}/write", json={"upserts": rows}).raise_for_status()
+        write = {"upserts": rows, "request_id": create_request_id()}
+        session.post(f"{collection_url}/write", json=write).raise_for_status()
         while True:
             for vector in generator.sample(vectors, 50):
                 session.post(f"{collection_url}/search", json={"vector": vector, "k": 10})

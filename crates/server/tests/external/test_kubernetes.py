@@ -21,6 +21,7 @@ from local_pods import (
     list_image_instructions,
     load_resources,
 )
+from request_ids import create_request_id
 
 TIMEOUT_SECONDS = 60
 # Longer than the 4 s for which a node without a flush record ignores its peers' reports.
@@ -52,7 +53,11 @@ def get_status(kubernetes: LocalKubernetes, pod: Pod) -> Any:
 
 
 def write_row(kubernetes: LocalKubernetes, pod: Pod, row_id: str) -> None:
-    body = {"upserts": [{"id": row_id, "vector": [1, 0]}], "timeout_ms": 30_000}
+    body = {
+        "upserts": [{"id": row_id, "vector": [1, 0]}],
+        "timeout_ms": 30_000,
+        "request_id": create_request_id(),
+    }
     send_request(kubernetes, pod, "POST", "/v1/collections/notes/write", body)
 
 

@@ -23,4 +23,5 @@ def test_schemathesis_finds_no_failure(start_cluster, tmp_path):
     command += ["--exclude-path-regex=^/v1/cluster/"]
     command += ["--exclude-checks=positive_data_acceptance,not_a_server_error"]
     hooks = {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("schemathesis_checks.py"))}
+    hooks["PYTHONPATH"] = str(Path(__file__).parent)
     subprocess.run(command, cwd=tmp_path, env=os.environ | hooks, check=True)

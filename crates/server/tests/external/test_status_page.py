@@ -3,6 +3,7 @@
 Set SCREENSHOT_DIRECTORY to keep screenshots.
 """
 
+import json
 import os
 import re
 import shutil
@@ -13,6 +14,7 @@ from urllib.parse import quote
 import pytest
 import requests
 from playwright.sync_api import expect, sync_playwright
+from request_ids import create_request_id
 
 ADMIN_KEY = "admin-key-for-the-tests"
 READ_KEY = "read-key-for-the-tests"
@@ -59,7 +61,10 @@ def test_page_shows_replicas_traffic_and_failures(start_cluster, page):
     os.kill(nodes[5]["pid"], signal.SIGKILL)
     expect(page.locator(".replica.failure")).to_contain_text("r5")
     for number in range(100):
-        write = {"upserts": [{"id": str(number), "vector": [number, 1]}]}
+        write = {
+            "upserts": [{"id": str(number), "vector": [number, 1]}],
+            "request_id": create_request_id(),
+        }
         requests.post(f"{url}/v1/collections/notes/write", json=write).raise_for_status()
         search = {"vector": [number, 0], "k": 3}
         requests.post(f"{url}/v1/collections/notes/search", json=search).raise_for_status()
@@ -129,9 +134,10 @@ def test_page_of_another_origin_cannot_write(start_cluster, page):
     requests.put(collection_url, json=SETTINGS).raise_for_status()
     # The same node under another name is another origin.
     page.goto(url.replace("127.0.0.1", "localhost") + "/healthz")
+    write = {"upserts": [{"id": "a", "vector": [1, 0]}], "request_id": create_request_id()}
     page.evaluate(
         "([url, body]) => fetch(url, {method: 'POST', mode: 'no-cors', body})",
-        [f"{collection_url}/write", '{"upserts": [{"id": "a", "vector": [1, 0]}]}'],
+        [f"{collection_url}/write", json.dumps(write)],
     )
     response = requests.post(f"{collection_url}/get", json={"ids": ["a"], "consistency": "strong"})
     assert response.json()["rows"] == []

@@ -163,16 +163,10 @@ impl Topology {
         let membership_version = log.get_interval().membership_version;
         let state = self.shared.refresh_state();
         let is_map_known = state.version == request.map_version;
-        let now = tidegate_log::host::read_boot_time();
-        let position = log.get_arrival_clock().locate_time(now, now);
-        let position = position.is_anchored().then_some(position);
         let disputed_rows = log.get_disputed_rows();
         Ok(HeartbeatResponse {
             dispute: checksums::encode_dispute(&disputed_rows.scope),
             undisputed_watermark: disputed_rows.min_watermark.0,
-            position_clock_id: position.map(|position| position.clock_id),
-            position_time_ms: position.map_or(0, |position| position.time_ms),
-            position_round_trip_ms: log.get_arrival_clock().get_round_trip().as_millis() as u32,
             cluster_id: identity.cluster_id,
             epoch_starts: epoch_starts
                 .iter()

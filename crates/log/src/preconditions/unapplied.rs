@@ -5,11 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::to_millis;
 use crate::batch::CommandBatch;
-use crate::host::read_boot_time;
 
-type Batches = Arc<Mutex<BTreeMap<u64, (CommandBatch, i64)>>>;
+type Batches = Arc<Mutex<BTreeMap<u64, CommandBatch>>>;
 
 #[derive(Default)]
 pub(crate) struct UnappliedBatches(Batches);
@@ -25,15 +23,15 @@ impl UnappliedBatches {
     pub(crate) fn insert_batch(&self, batch: CommandBatch) -> UnappliedGuard {
         let mut batches = self.0.lock();
         let id = batches.last_key_value().map_or(0, |(id, _)| id + 1);
-        batches.insert(id, (batch, to_millis(read_boot_time())));
+        batches.insert(id, batch);
         UnappliedGuard {
             batches: self.0.clone(),
             id,
         }
     }
 
-    /// Returns each batch with the time of its append, on the boot clock.
-    pub(crate) fn list_batches(&self) -> Vec<(CommandBatch, i64)> {
+    /// Returns the batches, oldest first.
+    pub(super) fn list_batches(&self) -> Vec<CommandBatch> {
         self.0.lock().values().cloned().collect()
     }
 }
