@@ -252,3 +252,14 @@ async fn node_outside_a_cluster_is_unavailable_until_it_is_founded() {
         .expect_success();
     node.create_notes().await.assert_no_rows().await;
 }
+
+#[tokio::test]
+async fn a_search_without_a_query_names_the_three_kinds() {
+    let node = TestNode::start().await;
+    let fragment = "needs a vector, an id or text";
+    let reply = node.post(SEARCH, json!({"k": 3})).await;
+    reply.expect_invalid(&[fragment]);
+    let batch = json!({"searches": [{"vector": [1, 0], "k": 3}, {"k": 3}]});
+    let reply = node.post(&format!("{SEARCH}/batch"), batch).await;
+    reply.expect_invalid(&["searches[1]", fragment]);
+}

@@ -258,6 +258,11 @@ fn parse_search(
     }
     match query.id {
         None if has_text && query.vector.is_empty() => {}
+        None if query.vector.is_empty() => {
+            return Err(Error::invalid_argument(
+                "a search needs a vector, an id or text, but all are missing or empty",
+            ));
+        }
         None => validate_vector("vector", query.vector)?,
         Some(id) if query.vector.is_empty() => validate_id("id", id)?,
         Some(_) => {
