@@ -104,6 +104,7 @@ define_write_request! {
     #[schema(example = json!({
         "upserts": [{"id": "ticket-17", "vector": [1, 0, 0], "attributes": {"team": "billing"}}],
         "deletes": ["ticket-16"],
+        "request_id": "01a31b7e-5c00-7d3a-9b1e-6f0c2a4d8e57",
     }))]
     struct WriteRequest {
         #[schema(value_type = Option<Vec<Upsert>>, max_items = 10_000)]

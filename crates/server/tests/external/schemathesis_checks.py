@@ -32,12 +32,19 @@ STATE_DEPENDENT_REFUSAL = re.compile(
     )
 )
 
+UUID7 = re.compile(r"[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[0-9a-f]{4}-[0-9a-f]{12}", re.IGNORECASE)
+
 
 @schemathesis.hook
 def before_call(context, case, kwargs):
-    """Gives a write without a `request_id` a current one, which no schema can generate."""
+    """Gives a write a new `request_id`, unless it has a malformed one.
+
+    A generated id has expired, and one from an earlier case would get that case's result.
+    """
     if case.path.endswith("/write") and isinstance(case.body, dict):
-        case.body.setdefault("request_id", create_request_id())
+        request_id = create_request_id()
+        if UUID7.fullmatch(str(case.body.get("request_id", request_id))):
+            case.body = {**case.body, "request_id": request_id}
 
 
 @schemathesis.check

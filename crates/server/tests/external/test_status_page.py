@@ -110,7 +110,8 @@ def test_page_fetches_one_page_of_indexes(start_cluster, page):
     expect(page.get_by_role("button", name="Next")).to_be_disabled()
     save_screenshot(page, "pages")
     for name in names[40:]:
-        requests.delete(f"{url}/v1/collections/{name}").raise_for_status()
+        query = {"request_id": create_request_id()}
+        requests.delete(f"{url}/v1/collections/{name}", params=query).raise_for_status()
     expect(page.locator("#indexes tr")).to_have_count(80)
     expect(page.locator("#pages")).to_be_hidden()
 
