@@ -44,8 +44,12 @@ async fn upserts_that_wait_for_shard_memory_leave_the_permits_that_deletes_need(
         max_pending_bytes: u64::MAX,
         ..WriteLimit::default()
     })));
-    let request = tidegate_proto::WriteRequest {
+    let create_request = || tidegate_proto::WriteRequest {
         collection: "notes".to_owned(),
+        options: Some(tidegate_proto::WriteOptions {
+            request_id: uuid::Uuid::now_v7().to_string(),
+            ..Default::default()
+        }),
         upserts: vec![tidegate_proto::Upsert {
             id: "row".to_owned(),
             vector: vec![1.0],
@@ -54,13 +58,17 @@ async fn upserts_that_wait_for_shard_memory_leave_the_permits_that_deletes_need(
         ..Default::default()
     };
     let mut upserts =
-        Vec::from_iter((0..MAX_THROTTLED_WRITES).map(|_| Box::pin(node.commit(request.clone()))));
+        Vec::from_iter((0..MAX_THROTTLED_WRITES).map(|_| Box::pin(node.commit(create_request()))));
     assert!(
         upserts
             .iter_mut()
             .all(|upsert| upsert.now_or_never().is_none())
     );
-    let refusal = node.commit(request).now_or_never().unwrap().unwrap_err();
+    let refusal = node
+        .commit(create_request())
+        .now_or_never()
+        .unwrap()
+        .unwrap_err();
     assert_eq!(refusal.code, tidegate_core::ErrorCode::Overloaded);
     assert_eq!(node.throttled_writes.get_count(), 0);
     node.shutdown().await;

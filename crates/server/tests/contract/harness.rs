@@ -96,8 +96,12 @@ pub fn get_ids(rows: &Value) -> Vec<&str> {
     rows.iter().map(|row| row["id"].as_str().unwrap()).collect()
 }
 
+pub fn create_request_id() -> String {
+    uuid::Uuid::now_v7().to_string()
+}
+
 /// Adds a `request_id` to a write of rows, a collection or an alias, unless it has one or `body` is malformed.
-fn add_request_id(method: &Method, path: &mut String, body: &mut String) {
+pub fn add_request_id(method: &Method, path: &mut String, body: &mut String) {
     let is_write = match *method {
         Method::POST => path.ends_with("/write"),
         Method::GET => false,
@@ -106,7 +110,7 @@ fn add_request_id(method: &Method, path: &mut String, body: &mut String) {
     if !is_write || path.contains("request_id") || body.contains("request_id") {
         return;
     }
-    let request_id = uuid::Uuid::now_v7();
+    let request_id = create_request_id();
     if method == Method::DELETE {
         let separator = if path.contains('?') { '&' } else { '?' };
         path.push_str(&format!("{separator}request_id={request_id}"));

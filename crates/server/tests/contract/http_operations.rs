@@ -276,7 +276,8 @@ async fn request_for_another_cluster_is_refused() {
     let node = TestNode::start().await;
     let send_write = |cluster_id: &str| {
         let request = node.create_request(Method::POST, WRITE);
-        let body = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+        let body =
+            json!({"upserts": [{"id": "a", "vector": [1, 0]}], "request_id": create_request_id()});
         Reply::receive(
             request
                 .header("tidegate-cluster-id", cluster_id)
@@ -302,7 +303,8 @@ async fn json_is_also_served_over_http2() {
         .tls_certs_only([])
         .http2_prior_knowledge();
     let request = client.build().unwrap().post(format!("{}{WRITE}", node.url));
-    let reply = Reply::receive(request.json(&json!({"deletes": ["a"]}))).await;
+    let write = json!({"deletes": ["a"], "request_id": create_request_id()});
+    let reply = Reply::receive(request.json(&write)).await;
     assert!(parse_timestamp(&reply.expect_success()["commit_timestamp"]) > 0);
 }
 
@@ -469,7 +471,8 @@ async fn request_for_another_node_is_refused() {
     let node = TestNode::start().await;
     let send_write = |node_id: &str| {
         let request = node.create_request(Method::POST, WRITE);
-        let body = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+        let body =
+            json!({"upserts": [{"id": "a", "vector": [1, 0]}], "request_id": create_request_id()});
         Reply::receive(request.header("tidegate-node-id", node_id).json(&body))
     };
     let reply = send_write("r1").await;

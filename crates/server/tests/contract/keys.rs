@@ -25,13 +25,14 @@ struct User<'a>(&'a TestNode, &'a str);
 
 impl User<'_> {
     async fn send_once(&self, method: Method, path: &str, body: &Value) -> Reply {
-        let request = self.0.create_request(method, path).bearer_auth(self.1);
-        Reply::receive(request.body(if body.is_null() {
-            String::new()
-        } else {
-            body.to_string()
-        }))
-        .await
+        let mut path = path.to_owned();
+        let mut body = match body {
+            Value::Null => String::new(),
+            body => body.to_string(),
+        };
+        add_request_id(&method, &mut path, &mut body);
+        let request = self.0.create_request(method, &path).bearer_auth(self.1);
+        Reply::receive(request.body(body)).await
     }
 
     /// Repeats a request that had no effect because the node was not ready.
@@ -322,6 +323,7 @@ async fn check_scoped_reads(user: &User<'_>, other_token: &Value) {
         collection: "notes".into(),
         deletes: vec!["b1".into()],
         options: Some(WriteOptions {
+            request_id: create_request_id(),
             scope,
             ..Default::default()
         }),
@@ -636,6 +638,7 @@ async fn only_an_admin_key_restores_attributes_beyond_the_depth_limit() {
                 attributes: format!(r#"{{"a":{}}}"#, arrays.concat()),
             }],
             options: Some(WriteOptions {
+                request_id: create_request_id(),
                 timeout_ms: Some(120_000),
                 ..Default::default()
             }),

@@ -123,7 +123,8 @@ async fn filter_depth_is_limited() {
 #[tokio::test]
 async fn body_size_is_limited() {
     let node = TestNode::start().await;
-    let pad = |length: usize| format!(r#"{{"deletes":["a"]}}{}"#, " ".repeat(length - 17));
+    let write = json!({"deletes": ["a"], "request_id": create_request_id()}).to_string();
+    let pad = |length: usize| format!("{write}{}", " ".repeat(length - write.len()));
     node.post(WRITE, pad(MAX_REQUEST_BYTES))
         .await
         .expect_success();

@@ -7,7 +7,7 @@ use tidegate_core::{ErrorCode, Result};
 use tidegate_proto::*;
 
 use crate::grpc::create_write;
-use crate::harness::{GET, NOTES, TestNode, WRITE, assert_contains, get_ids};
+use crate::harness::{GET, NOTES, TestNode, WRITE, assert_contains, create_request_id, get_ids};
 use crate::sharding::ShardedCluster;
 
 const REFUSAL_FRAGMENTS: &[&str] = &[
@@ -166,7 +166,7 @@ async fn an_index_node_requires_a_request_id_or_at_least_once() {
 #[tokio::test]
 async fn a_request_id_deduplicates_despite_at_least_once() {
     let node = TestNode::start().await;
-    let request_id = uuid::Uuid::now_v7().to_string();
+    let request_id = create_request_id();
     let write = json!({"deletes": ["a"], "request_id": request_id, "at_least_once": true});
     let first = node.post(WRITE, &write).await.expect_success();
     let repeat = node.post(WRITE, &write).await.expect_success();

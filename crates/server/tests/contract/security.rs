@@ -210,8 +210,12 @@ async fn tls_carries_http_and_grpc_and_plain_text_is_refused() {
 #[tokio::test]
 async fn web_pages_of_other_origins_cannot_write() {
     let node = TestNode::start().await;
-    let write = json!({"upserts": [{"id": "a", "vector": [1, 0]}]}).to_string();
-    let create_request = || node.create_request(Method::POST, WRITE).body(write.clone());
+    let create_request = || {
+        let upserts = json!([{"id": "a", "vector": [1, 0]}]);
+        let write = json!({"upserts": upserts, "request_id": create_request_id()});
+        node.create_request(Method::POST, WRITE)
+            .body(write.to_string())
+    };
     let cross_origin = create_request()
         .header("origin", "http://example.test")
         .header("content-type", "text/plain");
