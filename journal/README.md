@@ -57,7 +57,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 ## Log
 
 - [Recovering from a clock jump](decisions/log/clock-jumps.md)
-- [Delayed writes without a `request_id`](decisions/log/delayed-writes.md)
+- [Delayed writes without a `request_id`](decisions/log/delayed-writes.md) (superseded)
 - [The interval between log entries](decisions/log/entry-pacing.md)
 - [Epochs form a tree, and their numbers decide nothing](decisions/log/epoch-branches.md) (superseded)
 - [Replacing a lost leader in 60 ms](decisions/log/fast-failover.md)
@@ -69,6 +69,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Stalled disks, and timeouts from measured round trips](decisions/log/peer-health.md)
 - [Checking the rejoin rule](decisions/log/rejoin-model.md)
 - [The rejoin rule](decisions/log/rejoin.md) (superseded)
+- [A write must have a `request_id`](decisions/log/required-request-id.md)
 - [Replacing a slow leader](decisions/log/slow-leader.md)
 - [Spreading large entries over many links](decisions/log/striped-replication.md)
 - [Commit timestamps and freshness](decisions/log/timestamps.md)
@@ -189,10 +190,10 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
-- [A busy index node refuses concurrent large writes without a `request_id`](bugs/index-node-backpressure-refuses-writes.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
+- [A late change of an alias, a key or a collection without a `request_id` undoes a later one](bugs/late-change-without-request-id.md)
 - [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
 - [A key with a long scope value blocks the log on a row that no replica has intact](bugs/long-scope-value-blocks-log.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
@@ -203,9 +204,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A refilling replica accepts an update of a row that no peer has intact, which blocks the log](bugs/refilling-node-logs-update-of-lost-row.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
-- [A write that a slow link still carries from a paused index node restores a deleted row](bugs/slow-link-hides-paused-index-node.md)
 - [A new collection blocks the requests of an index node whose disk stalls](bugs/stalled-disk-blocks-index-node.md)
-- [A follower on a link that is slow in both directions refuses staged writes without a `request_id`](bugs/symmetric-slow-link-refuses-staged-writes.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
 ## Fixed bugs
@@ -430,6 +429,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An increment on a scoped key's backup verifies, but cannot be restored](bugs/increment-on-limited-base-is-unrestorable.md)
 - [58: abandoned reads through an index node blocked writes and strong reads](bugs/index-node-abandoned-reads.md)
 - [50: an index node's memory alarm outlasts the deletion of 60% of the rows](bugs/index-node-alarm-ignores-deletes.md)
+- [A busy index node refuses concurrent large writes without a `request_id`](bugs/index-node-backpressure-refuses-writes.md)
 - [An index node ended a running `count` after 1.1 s although it had no `timeout_ms`](bugs/index-node-ends-reads-without-timeout.md)
 - [132: one large write left an index node's forwarding at idle priority](bugs/index-node-forwarder-idle-priority.md)
 - [An index node's `get` with `on_lag: fail` waited for a silent log node](bugs/index-node-get-waits-on-lag-fail.md)
@@ -736,6 +736,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A single node's result files are flushed one at a time](bugs/result-files-serialize-writes.md)
 - [`backup --resume` completed a damaged `.partial` file](bugs/resume-keeps-damaged-partial-file.md)
 - [`restore --collection` refused a collection that only a later segment had](bugs/resumed-backup-hides-collection.md)
+- [A retransmitted write without a `request_id` restores a deleted row](bugs/retransmitted-write-restores-row.md)
 - [103: a retry at exactly 32 MiB reported an applied write as not applied](bugs/retry-exceeds-request-limit.md)
 - [A write without a `request_id` restored a deleted row](bugs/retry-without-request-id-restores-row.md)
 - [A member that returned after `proceed-without` made an index node keep lost rows](bugs/returning-member-keeps-lost-rows-in-shard.md)
@@ -796,6 +797,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [122: a slow export kept deleted data of all collections past the retention](bugs/slow-export-keeps-deleted-data.md)
 - [An export or backup failed on a link of under 1 MiB in 60 s](bugs/slow-link-fails-export.md)
 - [On a slow link, hedges made every large read time out](bugs/slow-link-hedges-fail-reads.md)
+- [A write that a slow link still carries from a paused index node restores a deleted row](bugs/slow-link-hides-paused-index-node.md)
 - [On slow links, a node whose indexes lag gets no strong answer from a peer](bugs/slow-link-lagging-node-refuses-strong-read.md)
 - [On slow links a strong read spends half of its timeout on a forward](bugs/slow-link-strong-read-wastes-timeout.md)
 - [64: at round trips of 400 ms no write succeeds](bugs/slow-links-stop-writes.md)
@@ -847,6 +849,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An unacknowledged write made a second `proceed-without` fail](bugs/superseded-write-blocks-second-recovery.md)
 - [The surviving voter of an emptied majority refused `proceed-without`](bugs/survivor-refuses-proceed-without.md)
 - [An export that was suspended for over 60 s failed](bugs/suspended-export-fails.md)
+- [A follower on a link that is slow in both directions refuses staged writes without a `request_id`](bugs/symmetric-slow-link-refuses-staged-writes.md)
 - [6: `member replace` under the same replica number gave two leaders](bugs/takeover-leaves-two-voters.md)
 - [Below cluster version 4, a forced recovery accepts the token of a lost write](bugs/termless-token-hides-lost-write.md)
 - [A text search loops between index nodes](bugs/text-search-loops-between-index-nodes.md)

@@ -31,7 +31,7 @@ def read_with_imports(path: Path, included_paths: set[Path]) -> str:
             return ""
         included_paths.add(imported_path)
         text = read_with_imports(imported_path, included_paths)
-        return re.sub(r"(?m)^(syntax|package) .*", "", text)
+        return re.sub(r"(?m)^(syntax|package|option) .*", "", text)
 
     return re.sub(r'(?m)^import "([^"]*)";', include_file, path.read_text())
 
