@@ -34,9 +34,10 @@ and the size alone is often equal for two backups. If neither the response nor t
 | Growing parts, as before | Cloudflare R2 refuses them. |
 
 The size assumes that every row has the largest allowed size and is sent twice, within 8 and 320 MiB. From about 24 million rows it is therefore 320 MiB, and three parts in memory take 960 MiB.
+A backup of 26 million rows (2 GB) to a mock that held each part for 12 s had a peak of 994 MiB.
 Parts no longer end with a message, so the state of `--resume` is saved right after a part has filled, and includes the rest of that message.
 
-**Restore.** It reads each header with one range, closes the download, and reopens it in its turn. A header that has changed meanwhile stops the restore.
+**Restore.** It reads each header with one range, closes the download, and reopens it in its turn. A header that has changed meanwhile stops the restore. The 20 backups now take 137 MiB.
 
 **Not done.** A restore that is killed, or loses S3 for over 30 minutes, starts again. Resuming it needs staging collections that outlive their command.
 
