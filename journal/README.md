@@ -166,6 +166,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Design review, and what the code assumes of its libraries](decisions/verification/design-review.md)
 - [Memberships, reboots and vacuous passes in the fault runner](decisions/verification/fault-runner-memberships.md)
 - [Fault testing](decisions/verification/fault-testing.md)
+- [Generated records, and a load generator for 200M rows](decisions/verification/generated-records.md)
 - [The history checker](decisions/verification/history-checker.md)
 - [Review of the interfaces](decisions/verification/interface-review.md)
 - [Tests that failed now and then](decisions/verification/intermittent-tests.md)

@@ -35,7 +35,15 @@ pub struct Part {
     pub count: u32,
 }
 
+impl Default for Part {
+    fn default() -> Self {
+        Self::WHOLE_RUN
+    }
+}
+
 impl Part {
+    pub(crate) const WHOLE_RUN: Self = Self { index: 0, count: 1 };
+
     pub(crate) fn owns(self, row: u32) -> bool {
         row % self.count == self.index
     }
@@ -172,6 +180,10 @@ pub struct BenchArgs {
     /// Continue from the collection that an earlier run with the same data left, if it exists.
     #[arg(long)]
     pub reuse: bool,
+    /// Keep the known row versions in this file, so that the next --reuse or --part reads back only
+    /// the rows that this run writes. No other run may write to the collection in between.
+    #[arg(long, value_name = "FILE")]
+    pub state: Option<PathBuf>,
     /// Stop once every replica has indexed the rows.
     #[arg(long)]
     pub load_only: bool,

@@ -1,11 +1,13 @@
 //! The untimed work on the collection: loading it, reading it back and waiting for the indexes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use itertools::Itertools;
 use tidegate_client::{Client, Connection, Route};
 use tidegate_core::{ErrorCode, Metric, SessionToken};
 use tidegate_proto::{
@@ -15,9 +17,10 @@ use tidegate_proto::{
 use uuid::Uuid;
 
 use crate::args::{DEFAULT_COLLECTION, Part};
+use crate::initial_rows::{CommittedVersion, InitialRows};
 use crate::rows::{Version, format_id};
 use crate::vectors::Vectors;
-use crate::verify::{Monitor, WriteRecord, has_vector_of_version};
+use crate::verify::{Monitor, has_vector_of_version};
 
 const BATCH_BYTES: usize = 512 << 10;
 const CONCURRENT_BATCHES: usize = 32;
@@ -36,12 +39,15 @@ pub(crate) struct Collection {
     pub vectors: Arc<Vectors>,
 }
 
-pub(crate) fn create_upsert(vectors: &Vectors, version: Version) -> Upsert {
-    Upsert {
+pub(crate) fn create_upserts(vectors: &Vectors, versions: &[Version]) -> Vec<Upsert> {
+    let values = vectors.create_row_vectors(versions);
+    let create_upsert = |(&version, vector): (&Version, &[f32])| Upsert {
         id: format_id(version.row),
-        vector: vectors.create_row_vector(version),
+        vector: vector.to_vec(),
         attributes: vectors.settings.schema.format_attributes(version),
-    }
+    };
+    let rows = versions.iter().zip(values.chunks(vectors.get_dimension()));
+    rows.map(create_upsert).collect()
 }
 
 fn create_strong_read_options() -> Option<ReadOptions> {
@@ -97,7 +103,7 @@ impl Collection {
 
     /// Creates the collection, replacing that of an earlier run, and loads the rows.
     /// Returns them with the latency of the slowest batch, retries included.
-    pub async fn load_rows(&self) -> Result<(Vec<WriteRecord>, Duration)> {
+    pub async fn load_rows(&self) -> Result<(InitialRows, Duration)> {
         let (session, settings) = (self.client.create_session(), self.vectors.settings);
         if self.exists().await? {
             ensure!(
@@ -119,30 +125,33 @@ impl Collection {
         let style =
             ProgressStyle::with_template("loading {wide_bar} {human_pos} rows, {eta} left")?;
         let progress = ProgressBar::new(settings.row_count.into()).with_style(style);
-        let rows: Vec<_> = (0..settings.row_count).collect();
-        let mut batches = stream::iter(rows.chunks(self.get_batch_row_count()))
-            .map(|rows| tokio::spawn(self.clone().load_batch(rows.to_vec())))
+        let length = self.get_batch_row_count();
+        let ranges = (0..settings.row_count).step_by(length);
+        let mut batches = stream::iter(ranges)
+            .map(|start| start..settings.row_count.min(start + length as u32))
+            .map(|rows| tokio::spawn(self.clone().load_batch(rows)))
             .buffer_unordered(CONCURRENT_BATCHES);
-        let mut records = Vec::with_capacity(rows.len());
-        let mut max_latency = Duration::ZERO;
+        let (mut commits, mut max_latency) = (Vec::new(), Duration::ZERO);
         while let Some(result) = batches.try_next().await? {
-            let (batch, latency) = result.context("cannot load the rows")?;
-            records.extend(batch);
+            let (rows, commit_timestamp, latency) = result.context("cannot load the rows")?;
+            progress.inc(rows.len() as u64);
+            commits.push((rows, commit_timestamp));
             max_latency = max_latency.max(latency);
-            progress.set_position(records.len() as u64);
         }
         progress.finish_and_clear();
-        Ok((records, max_latency))
+        commits.sort_unstable_by_key(|(rows, _)| rows.start);
+        let versions = commits.into_iter().flat_map(|(rows, commit_timestamp)| {
+            rows.map(move |row| (Version { row, revision: 0 }, commit_timestamp))
+        });
+        Ok((InitialRows::new(Part::WHOLE_RUN, versions), max_latency))
     }
 
-    async fn load_batch(self, rows: Vec<u32>) -> Result<(Vec<WriteRecord>, Duration)> {
-        let versions = rows.iter().map(|&row| Version { row, revision: 0 });
+    /// Returns `rows` with their commit timestamp and their latency.
+    async fn load_batch(self, rows: Range<u32>) -> Result<(Range<u32>, u64, Duration)> {
+        let versions = Vec::from_iter(rows.clone().map(|row| Version { row, revision: 0 }));
         let request = WriteRequest {
             collection: self.name.clone(),
-            upserts: versions
-                .clone()
-                .map(|version| create_upsert(&self.vectors, version))
-                .collect(),
+            upserts: create_upserts(&self.vectors, &versions),
             options: Some(WriteOptions {
                 request_id: Uuid::now_v7().to_string(),
                 timeout_ms: Some(BATCH_TIMEOUT_MS),
@@ -153,74 +162,93 @@ impl Collection {
         let started_at = Instant::now();
         let response =
             retry_until_timeout(|| self.client.write(request.clone(), &Route::Balanced)).await?;
-        let create_record =
-            |version| WriteRecord::create_committed(version, response.commit_timestamp);
-        Ok((versions.map(create_record).collect(), started_at.elapsed()))
+        Ok((rows, response.commit_timestamp, started_at.elapsed()))
     }
 
-    /// Reads `rows` in batches with strong consistency, and yields each batch with its answer.
-    fn fetch_rows<'a>(
-        &'a self,
-        rows: &'a [u32],
-    ) -> impl Stream<Item = Result<(&'a [u32], GetResponse)>> {
-        let fetch_batch = move |batch: &'a [u32]| async move {
-            let request = GetRequest {
-                collection: self.name.clone(),
-                ids: batch.iter().copied().map(format_id).collect(),
-                options: create_strong_read_options(),
-                ..Default::default()
-            };
-            let read = || self.client.read(request.clone(), &Route::Any);
-            let response = retry_until_timeout(read).await;
-            Ok((batch, response.context("cannot read the rows back")?))
+    /// Reads `rows` in batches with strong consistency. Passes each batch and its answer to `process`
+    /// on any thread, and yields the results in order.
+    fn fetch_rows<T: Send + 'static>(
+        &self,
+        rows: impl Iterator<Item = u32>,
+        process: impl Fn(&Vectors, &[u32], GetResponse) -> Result<T> + Clone + Send + 'static,
+    ) -> impl Stream<Item = Result<T>> {
+        let fetch_batch = move |batch: Vec<u32>| {
+            let (collection, process) = (self.clone(), process.clone());
+            tokio::spawn(async move {
+                let request = GetRequest {
+                    collection: collection.name.clone(),
+                    ids: batch.iter().copied().map(format_id).collect(),
+                    options: create_strong_read_options(),
+                    ..Default::default()
+                };
+                let read = || collection.client.read(request.clone(), &Route::Any);
+                let response = retry_until_timeout(read).await;
+                process(
+                    &collection.vectors,
+                    &batch,
+                    response.context("cannot read the rows back")?,
+                )
+            })
         };
-        stream::iter(rows.chunks(self.get_batch_row_count()))
+        stream::iter(rows)
+            .chunks(self.get_batch_row_count())
             .map(fetch_batch)
-            .buffer_unordered(CONCURRENT_BATCHES)
+            .buffered(CONCURRENT_BATCHES)
+            .map(|result| result?)
+    }
+
+    /// Yields the current versions of those of the ascending `rows` that exist, in that order.
+    pub fn read_versions(
+        &self,
+        rows: impl Iterator<Item = u32>,
+    ) -> impl Stream<Item = Result<Vec<CommittedVersion>>> {
+        self.fetch_rows(rows, |vectors, _, response| {
+            let versions = response.rows.iter().map(|row| {
+                let version = (vectors.settings.schema)
+                    .parse_version(&row.id, &row.attributes)
+                    .filter(|&version| has_vector_of_version(vectors, version, &row.vector))
+                    .with_context(|| format!(
+                        "row {} was not written with these --base, --rows, --seed, --tenants and --text-bytes",
+                        row.id
+                    ))?;
+                anyhow::Ok((version, row.commit_timestamp))
+            });
+            let mut versions: Vec<_> = versions.try_collect()?;
+            versions.sort_unstable_by_key(|(version, _)| version.row);
+            Ok(versions)
+        })
     }
 
     /// Returns the current versions of the rows of `part`, as an earlier run left them.
-    pub async fn read_existing_rows(&self, part: Part) -> Result<Vec<WriteRecord>> {
+    pub async fn read_existing_rows(&self, part: Part) -> Result<InitialRows> {
         let settings = self.vectors.settings;
-        let rows: Vec<_> = part.iter_rows(settings.get_row_limit()).collect();
-        let mut batches = std::pin::pin!(self.fetch_rows(&rows));
-        let mut records = Vec::new();
-        while let Some((_, response)) = batches.try_next().await? {
-            for row in response.rows {
-                let version = settings
-                    .schema
-                    .parse_version(&row.id, &row.attributes)
-                    .filter(|&version| has_vector_of_version(&self.vectors, version, &row.vector));
-                let Some(version) = version else {
-                    bail!(
-                        "row {} was not written with these --base, --rows, --seed, --tenants and --text-bytes",
-                        row.id
-                    );
-                };
-                records.push(WriteRecord::create_committed(version, row.commit_timestamp));
-            }
+        let mut batches =
+            std::pin::pin!(self.read_versions(part.iter_rows(settings.get_row_limit())));
+        let mut rows = InitialRows::new(part, []);
+        while let Some(versions) = batches.try_next().await? {
+            rows.extend(versions);
         }
         let expected_count = (settings.row_count / part.count) as usize;
         ensure!(
-            records.len() >= expected_count / 5 * 4,
+            rows.get_row_count() >= expected_count / 5 * 4,
             "collection {:?} has {} of about {expected_count} expected rows; run without --reuse",
             self.name,
-            records.len()
+            rows.get_row_count()
         );
-        Ok(records)
+        Ok(rows)
     }
 
     /// Reads back every row that the run wrote, so that `monitor` notices a lost write.
-    pub async fn audit_written_rows(&self, monitor: &Monitor) -> Result<()> {
+    pub async fn audit_written_rows(&self, monitor: Arc<Monitor>) -> Result<()> {
         let (rows, newest) = (
             monitor.list_written_rows(),
             monitor.get_newest_commit_timestamp(),
         );
-        let check_batch = async |(batch, response): (&[u32], GetResponse)| {
-            monitor.check_get(&self.vectors, batch, newest, &response);
+        let batches = self.fetch_rows(rows.into_iter(), move |vectors, batch, response| {
+            monitor.check_get(vectors, batch, newest, &response);
             Ok(())
-        };
-        self.fetch_rows(&rows).try_for_each(check_batch).await
+        });
+        batches.try_collect().await
     }
 
     /// Waits until the indexes of every responsive replica cover `timestamp`.

@@ -2,8 +2,8 @@
 //!
 //! | Step | Modules |
 //! |---|---|
-//! | Derive the data | `rows`, `notes`, `vectors`, `neighborhoods` |
-//! | Load it or read it back | `collection` |
+//! | Derive the data | `vectors`, `neighborhoods` |
+//! | Load it or read it back | `collection`, `initial_rows`, `state` |
 //! | Send the timed requests | `schedule`, `dispatcher`, `worker`, `transport`, `http` |
 //! | Check promises and recall | `verify` |
 //! | Collect and merge figures | `statistics`, `resources`, `record`, `report` |
@@ -12,14 +12,14 @@ mod args;
 mod collection;
 mod dispatcher;
 mod http;
+mod initial_rows;
 mod neighborhoods;
-mod notes;
 mod record;
 mod report;
 mod resources;
-mod rows;
 mod run;
 mod schedule;
+mod state;
 mod statistics;
 mod transport;
 mod vectors;
@@ -28,3 +28,4 @@ mod worker;
 
 pub use args::{BenchArgs, Burst, Distribution, Part, Protocol};
 pub use run::run;
+use tidegate_dataset::rows;

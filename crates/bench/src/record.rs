@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::args::{Burst, Part, Protocol};
@@ -16,7 +17,7 @@ use crate::statistics::Interval;
 use crate::vectors::DataSettings;
 use crate::verify::Observations;
 
-const SIGNATURE: &[u8; 8] = b"TGBENCH2";
+const SIGNATURE: &[u8; 8] = b"TGBENCH3";
 const WINDOW_SECONDS: u32 = 10;
 
 /// The settings on which all parts of a run agree.
@@ -76,35 +77,37 @@ pub(crate) struct Record {
     pub hedge_count: u64,
 }
 
-impl Record {
-    pub fn save(&self, path: &Path) -> Result<()> {
-        let mut bytes = postcard::to_extend(self, SIGNATURE.to_vec())?;
-        bytes.extend(crc32fast::hash(&bytes[SIGNATURE.len()..]).to_le_bytes());
-        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
-    }
+pub(crate) fn save_file(path: &Path, signature: &[u8; 8], value: &impl Serialize) -> Result<()> {
+    let mut bytes = postcard::to_extend(value, signature.to_vec())?;
+    bytes.extend(crc32fast::hash(&bytes[signature.len()..]).to_le_bytes());
+    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}
 
-    fn decode(bytes: &[u8]) -> Result<Self> {
+pub(crate) fn load_file<T: DeserializeOwned>(path: &Path, signature: &[u8; 8]) -> Result<T> {
+    let decode_file = || {
+        let bytes = fs::read(path)?;
         let (payload, checksum) = bytes
-            .strip_prefix(SIGNATURE)
+            .strip_prefix(signature)
             .and_then(<[u8]>::split_last_chunk)
-            .context("not a record of this version of tidegate bench")?;
+            .context("not such a file of this version of tidegate bench")?;
         ensure!(
             crc32fast::hash(payload) == u32::from_le_bytes(*checksum),
             "checksum mismatch"
         );
         Ok(postcard::from_bytes(payload)?)
+    };
+    decode_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl Record {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        save_file(path, SIGNATURE, self)
     }
 
     /// Loads the records of one run, which must include each part once.
     pub fn load_all(paths: &[impl AsRef<Path>]) -> Result<Vec<Self>> {
-        let load = |path: &Path| {
-            fs::read(path)
-                .map_err(Into::into)
-                .and_then(|bytes| Self::decode(&bytes))
-                .with_context(|| format!("cannot read {}", path.display()))
-        };
-        let records = paths.iter().map(|path| load(path.as_ref()));
-        let mut records = records.collect::<Result<Vec<_>>>()?;
+        let records = paths.iter().map(|path| load_file(path.as_ref(), SIGNATURE));
+        let mut records = records.collect::<Result<Vec<Self>>>()?;
         records.sort_by_key(|record| record.part.index);
         let count = records.len() as u32;
         for (index, record) in (0..).zip(&records) {

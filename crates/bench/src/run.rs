@@ -15,18 +15,19 @@ use tokio::sync::mpsc;
 use crate::args::{BenchArgs, Distribution, Part, Protocol, parse_non_negative};
 use crate::collection::Collection;
 use crate::dispatcher::dispatch_events;
+use crate::initial_rows::InitialRows;
 use crate::record::{Record, RunSettings};
 use crate::report::{LoadFigures, Report};
 use crate::resources::ResourceMeter;
 use crate::rows::Schema;
 use crate::schedule::Schedule;
+use crate::state::State;
 use crate::statistics::Interval;
 use crate::transport::Transport;
 use crate::vectors::Vectors;
-use crate::verify::{Monitor, WriteRecord};
+use crate::verify::Monitor;
 use crate::worker::{Run, execute_jobs};
 
-const WHOLE_RUN: Part = Part { index: 0, count: 1 };
 /// Requests per second for which one thread is started.
 const GRPC_RATE_PER_THREAD: f64 = 25_000.0;
 const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
@@ -37,7 +38,7 @@ const MIN_ROWS_PER_TENANT: u32 = 500;
 
 /// The collection before the timed part.
 struct InitialState {
-    rows: Vec<WriteRecord>,
+    rows: InitialRows,
     token: SessionToken,
     /// Absent if the collection was reused.
     load: Option<LoadFigures>,
@@ -119,7 +120,7 @@ fn select_worker_count(args: &BenchArgs, part: Part, dimension: u32) -> Result<u
 
 /// Returns `None` with `--load-only`.
 fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
-    let part = args.part.unwrap_or(WHOLE_RUN);
+    let part = args.part.unwrap_or_default();
     let meter = ResourceMeter::new(args.cluster_file.as_deref())?;
     let connection = ConnectionOptions {
         linger: Duration::from_micros(args.linger_us.into()),
@@ -155,15 +156,34 @@ fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
         part.count
     );
     let state = runtime.block_on(prepare_collection(args, &collection, part))?;
+    let save_state = |initial_rows: &InitialRows, written_rows| {
+        let Some(path) = &args.state else {
+            return Ok(());
+        };
+        let (data, initial_rows) = (collection.vectors.settings, initial_rows.clone());
+        State {
+            data,
+            initial_rows,
+            written_rows,
+        }
+        .save(path)
+    };
     if args.load_only {
+        save_state(&state.rows, Vec::new())?;
         if args.json {
             println!("{}", serde_json::to_string(&state.load)?);
         }
         return Ok(None);
     }
 
+    // An interrupted run leaves no list of its writes.
+    if let Some(path) = args.state.as_ref().filter(|path| path.exists()) {
+        std::fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
     let load = state.load;
     let record = run_workload(args, &runtime, &collection, &options, state, meter)?;
+    let observations = &record.observations;
+    save_state(&observations.initial_rows, observations.list_written_rows())?;
     if let Some(path) = &args.record {
         record.save(path)?;
     }
@@ -180,7 +200,11 @@ async fn prepare_collection(
     let started_at = Instant::now();
     let is_reused = (args.reuse || args.part.is_some()) && collection.exists().await?;
     let (rows, max_write_latency) = if is_reused {
-        (collection.read_existing_rows(part).await?, Duration::ZERO)
+        let rows = match args.state.as_ref().filter(|path| path.exists()) {
+            Some(path) => State::read_rows(path, collection, part).await?,
+            None => collection.read_existing_rows(part).await?,
+        };
+        (rows, Duration::ZERO)
     } else {
         ensure!(
             args.part.is_none(),
@@ -192,7 +216,7 @@ async fn prepare_collection(
     let token = collection.fetch_current_token().await?;
     collection.wait_for_indexes(token.get_timestamp().0).await;
     let load_seconds = started_at.elapsed().as_secs_f64();
-    let load_rows_per_second = rows.len() as f64 / load_seconds;
+    let load_rows_per_second = rows.get_row_count() as f64 / load_seconds;
     let action = if is_reused {
         "reused"
     } else {
@@ -200,7 +224,7 @@ async fn prepare_collection(
     };
     eprintln!(
         "{action} {} rows in {load_seconds:.1} s ({load_rows_per_second:.0} rows/s)",
-        rows.len()
+        rows.get_row_count()
     );
     let load = (!is_reused).then_some(LoadFigures {
         load_seconds,
@@ -247,7 +271,7 @@ fn run_workload(
     state: InitialState,
     mut meter: ResourceMeter,
 ) -> Result<Record> {
-    let part = args.part.unwrap_or(WHOLE_RUN);
+    let part = args.part.unwrap_or_default();
     let mut settings = RunSettings {
         data: collection.vectors.settings,
         protocol: args.protocol,
@@ -259,10 +283,10 @@ fn run_workload(
         burst: args.burst,
         start_at: args.start_at,
     };
-    let live_versions = state.rows.iter().filter_map(|row| row.get_version());
+    let live_versions = state.rows.iter_versions().map(|(version, _)| version);
     // Every run has new traffic, also on a reused collection.
     let schedule = Schedule::new(&settings, part, live_versions, rand::random());
-    let monitor = Monitor::new(part, settings.data, state.rows);
+    let monitor = Arc::new(Monitor::new(settings.data, state.rows));
     let total_seconds = f64::from(args.warmup + args.duration);
     monitor.reserve_capacity(
         (1.1 * get_peak_rate(args, args.write_rate, part) * total_seconds) as usize,
@@ -334,7 +358,7 @@ fn run_workload(
         |second| Interval::merge_all(outcomes.iter().map(|seconds| &seconds[second]));
 
     // The figures of a run that stopped the cluster are still worth reporting.
-    if let Err(error) = runtime.block_on(collection.audit_written_rows(&run.monitor)) {
+    if let Err(error) = runtime.block_on(collection.audit_written_rows(Arc::clone(&run.monitor))) {
         eprintln!("the check for lost writes is incomplete: {error:#}");
     }
     Ok(Record {

@@ -5,6 +5,7 @@
 //! 0 to 1 s, as far as there are enough writes.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -58,7 +59,8 @@ pub(crate) struct Schedule {
     follow_up_probability: f64,
     /// Ordered by popularity under Zipf.
     live_rows: Vec<u32>,
-    absent_rows: VecDeque<u32>,
+    /// Each range holds every row of the part from its start on.
+    absent_rows: VecDeque<Range<u32>>,
     min_live_count: usize,
     /// The latest revision of each owned row.
     revisions: Vec<u32>,
@@ -66,7 +68,7 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    /// Creates the schedule of `part`, whose rows are initially at the versions `live`.
+    /// Creates the schedule of `part`, whose rows are initially at the ascending versions `live`.
     pub fn new(
         settings: &RunSettings,
         part: Part,
@@ -74,15 +76,18 @@ impl Schedule {
         seed: u64,
     ) -> Self {
         let row_limit = settings.data.get_row_limit();
-        let mut revisions = vec![0; part.iter_rows(row_limit).count()];
-        let mut is_live = vec![false; revisions.len()];
-        for version in live {
-            revisions[part.get_position(version.row)] = version.revision;
-            is_live[part.get_position(version.row)] = true;
+        let owned_count = row_limit.div_ceil(part.count) as usize;
+        // Only the written parts of these take memory, and neither has to move during the run.
+        let (mut revisions, mut live_rows) =
+            (vec![0; owned_count], Vec::with_capacity(owned_count));
+        let (mut absent_rows, mut next_row) = (VecDeque::new(), part.index);
+        for Version { row, revision } in live {
+            revisions[part.get_position(row)] = revision;
+            live_rows.push(row);
+            absent_rows.extend((next_row < row).then_some(next_row..row));
+            next_row = row + part.count;
         }
-        let (live_rows, absent_rows): (Vec<_>, Vec<_>) = part
-            .iter_rows(row_limit)
-            .partition(|&row| is_live[part.get_position(row)]);
+        absent_rows.extend((next_row < row_limit).then_some(next_row..row_limit));
         let follow_up_rate = (settings.search_rate * FOLLOW_UP_FRACTION).min(settings.write_rate);
         let total_rate = settings.search_rate - follow_up_rate + settings.write_rate;
         let nominal_row_count = f64::from(settings.data.row_count / part.count).max(1.0);
@@ -95,7 +100,7 @@ impl Schedule {
             write_probability: settings.write_rate / total_rate,
             follow_up_probability: follow_up_rate / settings.write_rate,
             live_rows,
-            absent_rows: absent_rows.into(),
+            absent_rows,
             min_live_count: (nominal_row_count * MIN_LIVE_FRACTION).ceil() as usize,
             revisions,
             zipf: Zipf::new(nominal_row_count, ZIPF_EXPONENT).expect("the row count is positive"),
@@ -107,11 +112,19 @@ impl Schedule {
         self.event_rate
     }
 
+    fn take_absent_row(&mut self) -> Option<u32> {
+        let rows = self.absent_rows.front_mut()?;
+        let row = rows.start;
+        rows.start += self.part.count;
+        self.absent_rows.pop_front_if(|rows| rows.start >= rows.end);
+        Some(row)
+    }
+
     fn draw_write(&mut self) -> Write {
         let live_count = self.live_rows.len();
         let choice = self.rng.random_range(0..4);
         let should_insert = choice == 0 || live_count <= self.min_live_count;
-        let inserted_row = self.absent_rows.pop_front_if(|_| should_insert);
+        let inserted_row = should_insert.then(|| self.take_absent_row()).flatten();
         let is_delete = choice == 1 && !should_insert;
         let row = if let Some(row) = inserted_row {
             self.live_rows.push(row);
@@ -120,7 +133,7 @@ impl Schedule {
             let row = self
                 .live_rows
                 .swap_remove(self.rng.random_range(0..live_count));
-            self.absent_rows.push_back(row);
+            self.absent_rows.push_back(row..row + 1);
             row
         } else if choice == 2 {
             self.live_rows[(self.rng.sample(self.zipf) as usize - 1) % live_count]

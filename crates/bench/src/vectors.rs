@@ -169,25 +169,30 @@ impl Vectors {
         }
     }
 
-    pub fn fill_row_vector(&self, version: Version, vector: &mut [f32]) {
-        match &self.source {
-            Source::File { base, .. }
-                if version.revision == 0 && version.row < self.settings.row_count =>
-            {
-                vector.copy_from_slice(base.get_row(version.row as usize));
+    /// Returns the vectors of `versions`, one after another.
+    pub fn create_row_vectors(&self, versions: &[Version]) -> Vec<f32> {
+        let mut values = vec![0.0; versions.len() * self.get_dimension()];
+        if let Source::TextLike(generator) = &self.source {
+            let draws = Vec::from_iter(versions.iter().map(|version| version.get_draw()));
+            generator.fill_vectors(&draws, &mut values);
+        } else {
+            for (version, vector) in versions.iter().zip(values.chunks_mut(self.get_dimension())) {
+                match &self.source {
+                    Source::File { base, .. }
+                        if version.revision == 0 && version.row < self.settings.row_count =>
+                    {
+                        vector.copy_from_slice(base.get_row(version.row as usize));
+                    }
+                    _ => self.fill_new_vector(version.get_draw(), vector),
+                }
             }
-            _ => self.fill_new_vector(version.get_draw(), vector),
         }
         let vector_type = self.settings.schema.vector_type;
-        for component in vector {
-            *component = vector_type.round_component(*component);
-        }
+        vector_type.round_vector(&values).unwrap_or(values)
     }
 
     pub fn create_row_vector(&self, version: Version) -> Vec<f32> {
-        let mut vector = vec![0.0; self.get_dimension()];
-        self.fill_row_vector(version, &mut vector);
-        vector
+        self.create_row_vectors(&[version])
     }
 
     /// Returns an independent query. Different values of `draw` give different queries.

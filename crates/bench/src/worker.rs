@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
-use crate::collection::{Collection, create_upsert};
+use crate::collection::{Collection, create_upserts};
 use crate::record::RunSettings;
 use crate::rows::{format_id, format_tenant_filter};
 use crate::schedule::{Event, Write};
@@ -39,7 +39,7 @@ const OWN_ROW_WINDOW: Duration = Duration::from_secs(2);
 pub(crate) struct Run {
     pub settings: RunSettings,
     pub collection: Collection,
-    pub monitor: Monitor,
+    pub monitor: Arc<Monitor>,
     /// Every session starts from this token. It covers the monitor's initial rows, because the
     /// history says nothing about earlier watermarks.
     pub initial_token: SessionToken,
@@ -226,7 +226,7 @@ impl Worker {
         if write.is_delete {
             request.deletes = vec![format_id(write.version.row)];
         } else {
-            request.upserts = vec![create_upsert(&self.run.collection.vectors, write.version)];
+            request.upserts = create_upserts(&self.run.collection.vectors, &[write.version]);
         }
         let earlier_write_count = session.finished_write_count.get();
         session.started_write_count.update(|count| count + 1);

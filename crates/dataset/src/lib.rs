@@ -1,8 +1,10 @@
-//! Vectors for benchmarks and tests: synthetic generators, `.npy` files and recall.
+//! Data for benchmarks and tests: synthetic vectors and rows, `.npy` files and recall.
 
 mod generator;
+mod notes;
 mod npy;
 mod recall;
+pub mod rows;
 mod text_like;
 
 pub use generator::Generator;

@@ -6,7 +6,7 @@
 
 use std::f32::consts::{FRAC_1_PI, PI, TAU};
 
-use tidegate_kernels::{normalize, run_vectorized};
+use tidegate_kernels::{CACHE_LINE_BYTES, normalize, prefetch, run_vectorized};
 
 use crate::Matrix;
 use crate::generator::generate_matrix;
@@ -32,6 +32,11 @@ const TILE_LENGTH: usize = 64;
 const GROUP_LENGTH: usize = 4;
 
 type LatentVector = [f32; LATENT_DIMENSION];
+
+/// Starts at a cache line, so that no vector load spans two.
+#[derive(Clone, Debug)]
+#[repr(align(64))]
+struct Aligned<T>(T);
 
 /// Returns output `counter` of the SplitMix64 sequence whose state is `key`.
 fn compute_hash(key: u64, counter: u64) -> u64 {
@@ -72,9 +77,9 @@ struct Feature {
 #[derive(Clone, Debug)]
 pub struct TextLikeGenerator {
     row_key: u64,
-    terms: Vec<LatentVector>,
+    terms: Vec<Aligned<LatentVector>>,
     /// For each tile of features and each latent axis, its frequency in those features.
-    frequency_tiles: Vec<[[f32; TILE_LENGTH]; LATENT_DIMENSION]>,
+    frequency_tiles: Vec<Aligned<[[f32; TILE_LENGTH]; LATENT_DIMENSION]>>,
     features: Vec<Feature>,
     /// The signs of each butterfly round of the final rotation.
     signs: Vec<Vec<f32>>,
@@ -128,8 +133,8 @@ impl TextLikeGenerator {
         });
         Self {
             row_key,
-            terms: terms.collect(),
-            frequency_tiles: frequency_tiles.collect(),
+            terms: terms.map(Aligned).collect(),
+            frequency_tiles: frequency_tiles.map(Aligned).collect(),
             features,
             signs: signs.collect(),
         }
@@ -138,11 +143,18 @@ impl TextLikeGenerator {
     fn create_latent_vector(&self, index: u64) -> LatentVector {
         let sample = |column| sample_uniform(self.row_key, index, column);
         let exponent = MIN_WEIGHT_EXPONENT + WEIGHT_EXPONENT_RANGE * sample(0);
+        // The terms exceed the caches, and these misses overlap.
+        let terms: [_; TERMS_PER_ROW] = std::array::from_fn(|index| {
+            let growth = (TERM_COUNT as f64 / ZIPF_OFFSET + 1.0).powf(sample(index + 1).into());
+            let term = &self.terms[(ZIPF_OFFSET * (growth - 1.0)) as usize].0;
+            prefetch(term);
+            term
+        });
+        let weights: [_; TERMS_PER_ROW] =
+            std::array::from_fn(|index| ((index + 1) as f32).powf(-exponent));
         let mut latent = [0.0; LATENT_DIMENSION];
-        for rank in 1..=TERMS_PER_ROW {
-            let growth = (TERM_COUNT as f64 / ZIPF_OFFSET + 1.0).powf(sample(rank).into());
-            let term = &self.terms[(ZIPF_OFFSET * (growth - 1.0)) as usize];
-            add_scaled(&mut latent, (rank as f32).powf(-exponent), term);
+        for (weight, term) in weights.into_iter().zip(terms) {
+            add_scaled(&mut latent, weight, term);
         }
         normalize(&mut latent);
         latent
@@ -174,9 +186,10 @@ impl TextLikeGenerator {
         for (&index, angles) in rest.iter().zip(ungrouped.chunks_mut(dimension)) {
             self.fill_angles([index], angles);
         }
-        let mut signed = vec![0.0; dimension];
+        let mut buffer = vec![0.0_f32; 2 * dimension + CACHE_LINE_BYTES];
+        let start = buffer.as_ptr().align_offset(CACHE_LINE_BYTES);
         for vector in vectors.chunks_mut(dimension) {
-            self.convert_angles(vector, &mut signed);
+            self.convert_angles(vector, &mut buffer[start..][..2 * dimension]);
         }
     }
 
@@ -191,7 +204,7 @@ impl TextLikeGenerator {
             || {
                 for (start, tile) in (0..).step_by(TILE_LENGTH).zip(&self.frequency_tiles) {
                     let mut sums = [[0.0; TILE_LENGTH]; COUNT];
-                    for (axis, frequencies) in tile.iter().enumerate() {
+                    for (axis, frequencies) in tile.0.iter().enumerate() {
                         for (sums, latent) in sums.iter_mut().zip(&latents) {
                             for (sum, frequency) in sums.iter_mut().zip(frequencies) {
                                 *sum = frequency.mul_add(latent[axis], *sum);
@@ -208,26 +221,30 @@ impl TextLikeGenerator {
         );
     }
 
-    /// Replaces the angles in `vector` by the rotated features. `signed` is a buffer of the same length.
-    fn convert_angles(&self, vector: &mut [f32], signed: &mut [f32]) {
+    /// Replaces the angles in `vector` by the rotated features. `buffer` has twice its length.
+    fn convert_angles(&self, vector: &mut [f32], buffer: &mut [f32]) {
         let dimension = vector.len();
         run_vectorized(
             #[inline(always)]
             || {
-                for (value, feature) in vector.iter_mut().zip(&self.features) {
+                let (mut input, mut output) = buffer.split_at_mut(dimension);
+                for ((value, angle), feature) in input.iter_mut().zip(&*vector).zip(&self.features)
+                {
                     *value =
-                        feature.deviation * (compute_sine(*value + feature.phase) - feature.offset);
+                        feature.deviation * (compute_sine(angle + feature.phase) - feature.offset);
                 }
                 for signs in &self.signs {
-                    for ((signed, value), sign) in signed.iter_mut().zip(&*vector).zip(signs) {
-                        *signed = value * sign;
-                    }
-                    let (sums, differences) = vector.split_at_mut(dimension / 2);
-                    let outputs = sums.iter_mut().zip(differences);
-                    for ((sum, difference), [even, odd]) in outputs.zip(signed.as_chunks().0) {
+                    let (sums, differences) = output.split_at_mut(dimension / 2);
+                    let pairs = input.as_chunks().0.iter().zip(signs.as_chunks().0);
+                    for ((sum, difference), ([even, odd], [even_sign, odd_sign])) in
+                        sums.iter_mut().zip(differences).zip(pairs)
+                    {
+                        let (even, odd) = (even * even_sign, odd * odd_sign);
                         (*sum, *difference) = (even + odd, even - odd);
                     }
+                    (input, output) = (output, input);
                 }
+                vector.copy_from_slice(input);
             },
         );
         normalize(vector);

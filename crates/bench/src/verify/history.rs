@@ -1,10 +1,13 @@
 //! The complete write history of each row, which decides the deferred checks.
 
+use std::borrow::Cow;
+
 use rayon::prelude::*;
 
 use super::{
     Absence, Observations, Outcome, SCORE_TOLERANCE, Sample, Sighting, Violations, WriteRecord,
 };
+use crate::initial_rows::InitialRows;
 use crate::rows::Version;
 use crate::vectors::{Vectors, compute_cosine};
 
@@ -47,28 +50,54 @@ impl<'a> RowHistory<'a> {
     }
 }
 
-pub(crate) struct History {
-    /// Sorted by row and outcome.
+pub(crate) struct History<'a> {
+    initial_rows: Vec<&'a InitialRows>,
+    /// The writes and the initial versions of their rows, sorted by row and outcome.
     writes: Vec<WriteRecord>,
 }
 
-impl History {
-    pub fn new(parts: &[&Observations]) -> Self {
-        let mut writes: Vec<_> = parts
-            .iter()
-            .flat_map(|part| part.initial_rows.iter().chain(&part.writes).copied())
-            .collect();
+impl<'a> History<'a> {
+    pub fn new(parts: &[&'a Observations]) -> Self {
+        let mut writes = Vec::with_capacity(parts.iter().map(|part| 2 * part.writes.len()).sum());
+        for part in parts {
+            let rows = part.list_written_rows().into_iter();
+            let versions = rows.filter_map(|row| part.initial_rows.find_version(row));
+            writes.extend(versions.map(WriteRecord::create_committed));
+            writes.extend(&part.writes);
+        }
         writes.par_sort_unstable();
-        Self { writes }
+        let initial_rows = parts.iter().map(|part| &part.initial_rows).collect();
+        Self {
+            initial_rows,
+            writes,
+        }
     }
 
-    fn get_row(&self, row: u32) -> RowHistory<'_> {
+    /// Returns the content of a [`RowHistory`].
+    fn get_writes(&self, row: u32) -> Cow<'_, [WriteRecord]> {
         let rest = &self.writes[self.writes.partition_point(|write| write.row < row)..];
-        RowHistory(&rest[..rest.partition_point(|write| write.row == row)])
+        match &rest[..rest.partition_point(|write| write.row == row)] {
+            [] => (self.initial_rows.iter())
+                .filter_map(|rows| rows.find_version(row).map(WriteRecord::create_committed))
+                .collect(),
+            writes => writes.into(),
+        }
     }
 
-    /// Returns the lifetimes of all versions, except in rows with a write of unknown outcome.
-    pub(super) fn list_lifetimes(&self) -> Vec<Lifetime> {
+    /// Returns the lifetimes of the rows that the run has not written.
+    pub(super) fn iter_unwritten_lifetimes(&self) -> impl Iterator<Item = Lifetime> + Send {
+        let iter_written_rows = || self.writes.iter().map(|write| write.row);
+        (self.initial_rows.iter())
+            .flat_map(move |rows| rows.iter_other_versions(iter_written_rows()))
+            .map(|(version, commit_timestamp)| Lifetime {
+                version,
+                commit_timestamp,
+                expiry_timestamp: u64::MAX,
+            })
+    }
+
+    /// Returns the lifetimes of all versions of the other rows, unless they have a write of unknown outcome.
+    pub(super) fn list_written_lifetimes(&self) -> Vec<Lifetime> {
         let get_timestamp = |write: &WriteRecord| match write.outcome {
             Outcome::Committed(timestamp) => Some(timestamp),
             Outcome::Unknown | Outcome::Refused => None,
@@ -125,7 +154,8 @@ impl History {
     }
 
     fn check_sighting(&self, sighting: &Sighting, violations: &mut Violations) {
-        let row = self.get_row(sighting.row);
+        let writes = self.get_writes(sighting.row);
+        let row = RowHistory(&writes);
         let committed = Outcome::Committed(sighting.commit_timestamp);
         let has_revision = |write: &WriteRecord| write.revision == Some(sighting.revision);
         let is_superseded_at = |timestamp| {
@@ -153,7 +183,8 @@ impl History {
     }
 
     fn check_absence(&self, absence: &Absence, violations: &mut Violations) {
-        let row = self.get_row(absence.row);
+        let writes = self.get_writes(absence.row);
+        let row = RowHistory(&writes);
         let Some(latest) = row.find_write_at(absence.watermark) else {
             return;
         };

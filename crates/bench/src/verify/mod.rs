@@ -9,6 +9,7 @@
 mod history;
 mod monitor;
 mod recall;
+mod score_bound;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ pub(crate) use monitor::{Monitor, OwnRow, SearchContext, has_vector_of_version};
 pub(crate) use recall::compute_recalls;
 use serde::{Deserialize, Serialize};
 
+use crate::initial_rows::{CommittedVersion, InitialRows};
 use crate::rows::Version;
 use crate::statistics::add_count;
 
@@ -45,7 +47,7 @@ pub(crate) struct WriteRecord {
 }
 
 impl WriteRecord {
-    pub fn create_committed(version: Version, commit_timestamp: u64) -> Self {
+    pub fn create_committed((version, commit_timestamp): CommittedVersion) -> Self {
         Self {
             row: version.row,
             outcome: Outcome::Committed(commit_timestamp),
@@ -126,7 +128,7 @@ impl Violations {
 /// What a [`Monitor`] collected.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Observations {
-    pub initial_rows: Vec<WriteRecord>,
+    pub initial_rows: InitialRows,
     pub writes: Vec<WriteRecord>,
     pub sightings: Vec<Sighting>,
     /// Hits that were left unchecked because `sightings` was full.
@@ -134,4 +136,14 @@ pub(crate) struct Observations {
     pub absences: Vec<Absence>,
     pub samples: Vec<Sample>,
     pub violations: Violations,
+}
+
+impl Observations {
+    /// Returns the rows that the run wrote or tried to write, in ascending order.
+    pub fn list_written_rows(&self) -> Vec<u32> {
+        let mut rows = Vec::from_iter(self.writes.iter().map(|write| write.row));
+        rows.sort_unstable();
+        rows.dedup();
+        rows
+    }
 }

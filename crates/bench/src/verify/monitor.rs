@@ -2,18 +2,23 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use dashmap::DashMap;
+use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use tidegate_core::SessionToken;
 use tidegate_proto::{GetResponse, ReadReceipt, SearchResponse, WriteResponse};
 
 use super::{Absence, K, Observations, Outcome, SCORE_TOLERANCE, Sample, Sighting, WriteRecord};
-use crate::args::Part;
+use crate::initial_rows::InitialRows;
 use crate::rows::Version;
 use crate::schedule::Write;
 use crate::vectors::{DataSettings, Vectors, compute_cosine};
 
 /// Bounds the memory of the deferred hits at 512 MiB.
 const MAX_SIGHTINGS: usize = 1 << 24;
+/// With this many, the growth of one stalls no worker for long.
+const SHARD_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Default)]
 struct RowState {
@@ -46,35 +51,41 @@ pub(crate) struct SearchContext<'a> {
 }
 
 pub(crate) struct Monitor {
-    part: Part,
     data: DataSettings,
-    rows: Vec<Mutex<RowState>>,
+    initial_rows: InitialRows,
+    /// The rows to which a write has begun.
+    written_rows: DashMap<u32, RowState, FxBuildHasher>,
     newest_commit_timestamp: AtomicU64,
     observations: Mutex<Observations>,
 }
 
 impl Monitor {
-    pub fn new(part: Part, data: DataSettings, initial_rows: Vec<WriteRecord>) -> Self {
-        let mut rows: Vec<Mutex<RowState>> = part
-            .iter_rows(data.get_row_limit())
-            .map(|_| Mutex::default())
-            .collect();
-        for record in &initial_rows {
-            if let Outcome::Committed(commit_timestamp) = record.outcome {
-                let state = rows[part.get_position(record.row)].get_mut();
-                (state.commit_timestamp, state.revision) = (commit_timestamp, record.revision);
-            }
-        }
+    pub fn new(data: DataSettings, initial_rows: InitialRows) -> Self {
         Self {
-            part,
             data,
-            rows,
+            initial_rows,
+            written_rows: DashMap::with_hasher_and_shard_amount(FxBuildHasher, SHARD_COUNT),
             newest_commit_timestamp: AtomicU64::new(0),
-            observations: Mutex::new(Observations {
-                initial_rows,
-                ..Observations::default()
-            }),
+            observations: Mutex::default(),
         }
+    }
+
+    fn get_initial_state(&self, row: u32) -> RowState {
+        let create_state = |(version, commit_timestamp): (Version, u64)| RowState {
+            commit_timestamp,
+            revision: Some(version.revision),
+            unresolved_write_count: 0,
+        };
+        self.initial_rows
+            .find_version(row)
+            .map(create_state)
+            .unwrap_or_default()
+    }
+
+    fn lock_row(&self, row: u32) -> RefMut<'_, u32, RowState> {
+        self.written_rows
+            .entry(row)
+            .or_insert_with(|| self.get_initial_state(row))
     }
 
     /// Allocates for `write_count` writes in advance. Growing a large list during the run would
@@ -89,21 +100,14 @@ impl Monitor {
     }
 
     pub fn take_observations(&self) -> Observations {
-        std::mem::take(&mut self.observations.lock())
+        Observations {
+            initial_rows: self.initial_rows.clone(),
+            ..std::mem::take(&mut self.observations.lock())
+        }
     }
 
-    /// Returns the rows that the run wrote or tried to write.
     pub fn list_written_rows(&self) -> Vec<u32> {
-        let mut rows: Vec<_> = self
-            .observations
-            .lock()
-            .writes
-            .iter()
-            .map(|w| w.row)
-            .collect();
-        rows.sort_unstable();
-        rows.dedup();
-        rows
+        self.observations.lock().list_written_rows()
     }
 
     pub fn report_violation(&self, promise: &str, description: std::fmt::Arguments<'_>) {
@@ -115,8 +119,7 @@ impl Monitor {
 
     /// Must precede the sending of `write`. Returns the largest acknowledged commit timestamp.
     pub fn begin_write(&self, write: Write) -> u64 {
-        let position = self.part.get_position(write.version.row);
-        self.rows[position].lock().unresolved_write_count += 1;
+        self.lock_row(write.version.row).unresolved_write_count += 1;
         self.get_newest_commit_timestamp()
     }
 
@@ -127,7 +130,7 @@ impl Monitor {
     pub fn finish_write(&self, write: Write, outcome: Outcome) {
         let row = write.version.row;
         let revision = (!write.is_delete).then_some(write.version.revision);
-        let mut state = self.rows[self.part.get_position(row)].lock();
+        let mut state = self.lock_row(row);
         state.unresolved_write_count -= u32::from(outcome != Outcome::Unknown);
         if let Outcome::Committed(timestamp) = outcome {
             if timestamp > state.commit_timestamp {
@@ -213,9 +216,10 @@ impl Monitor {
             token_timestamp,
             watermark,
         };
-        if self.part.owns(row) {
+        if self.initial_rows.part.owns(row) {
             // A write that begins after this point commits above the watermark.
-            let state = *self.rows[self.part.get_position(row)].lock();
+            let state = self.written_rows.get(&row).map(|state| *state);
+            let state = state.unwrap_or_else(|| self.get_initial_state(row));
             let is_latest = state.unresolved_write_count == 0
                 && (state.commit_timestamp, state.revision) == (commit_timestamp, Some(revision));
             if !is_latest {

@@ -45,17 +45,20 @@ impl Fixture {
     fn with_schema(schema: Schema) -> Self {
         let mut vectors = Vectors::create_synthetic(Some(ROW_COUNT), 8, 1);
         vectors.settings.schema = schema;
+        Self::with_vectors(vectors)
+    }
+
+    fn with_vectors(vectors: Vectors) -> Self {
         let applied: Vec<_> = (0..ROW_COUNT)
             .map(|row| (LOAD_TIMESTAMP, create_write(row, 0, false)))
             .collect();
-        let initial_rows = applied
+        let versions = applied
             .iter()
-            .map(|&(timestamp, write)| WriteRecord::create_committed(write.version, timestamp));
+            .map(|&(timestamp, write)| (write.version, timestamp));
         Self {
             monitor: Monitor::new(
-                Part { index: 0, count: 1 },
                 vectors.settings,
-                initial_rows.collect(),
+                InitialRows::new(Part::WHOLE_RUN, versions),
             ),
             vectors,
             applied,
@@ -299,13 +302,22 @@ fn reordered_or_shared_commit_timestamps_violate_p10() {
 
 #[test]
 fn recall_is_computed_at_each_watermark() {
-    let mut fixture = Fixture::new();
-    for index in 0..1200 {
+    check_recalls(Fixture::new(), 1200);
+}
+
+#[test]
+fn recall_is_exact_with_bounds_and_unwritten_rows() {
+    let vectors = Vectors::create_text_like(Some(ROW_COUNT), 192, 1).unwrap();
+    check_recalls(Fixture::with_vectors(vectors), 120);
+}
+
+fn check_recalls(mut fixture: Fixture, write_count: u32) {
+    for index in 0..write_count {
         let write = create_write(index * 7 % 1300, 1 + index, index % 4 == 0);
         fixture.commit_write(write, 20 + u64::from(index));
     }
     let mut expected = Vec::new();
-    for index in 0..200 {
+    for index in 0..u64::from(write_count) / 6 {
         let (query, watermark) = (fixture.vectors.create_query(index), 20 + 6 * index);
         let skipped_count = index as usize % 3;
         let response = SearchResponse {

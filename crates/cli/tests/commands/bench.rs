@@ -42,8 +42,13 @@ fn bench_checks_new_reused_and_split_runs() {
         "--tenants 4 --text-bytes 1000 --vector-type float16 --protocol http",
     ));
     expect_failure(&mut create_bench("--tenants 5"), "allow at most 4");
-    check_report(&mut create_bench("--protocol grpc"));
+    check_report(&mut create_bench("--protocol grpc --state state"));
+    check_report(&mut create_bench("--reuse --state state"));
     check_report(&mut create_bench("--reuse --protocol http"));
+    expect_failure(
+        &mut create_bench("--reuse --state state"),
+        "another run has changed",
+    );
     expect_failure(&mut create_bench("--reuse --seed 2"), "--seed");
 
     let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs() + PART_START_DELAY_SECONDS;

@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod connections;
+mod generated_records;
 mod harness;
 mod logging;
 mod request_id;

@@ -22,6 +22,12 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Lets each index update its files. Returns the first error, after trying all of them.
 fn save_indexes(engine: &EngineState, pipeline: &Pipeline, reason: SaveReason) -> io::Result<()> {
+    #[cfg(feature = "generated-records")]
+    if reason != SaveReason::Purge
+        && tidegate_store::disk::generated::Switch::SkipIndexSaves.is_set()
+    {
+        return Ok(());
+    }
     let collections = pipeline.feed.collections.load_full();
     let results = collections.keys().map(|&id| {
         // A purge need not wait for the paced saves of all other collections.

@@ -190,6 +190,8 @@ impl<'a> BlockLoader<'a> {
                 .filter(|attributes| attributes.extent.is_none());
             let record_bytes = size_bytes + shared.map_or(0, |attributes| attributes.size_bytes);
             let location = claim_extent(RecordKind::Vector, reference.extent?, record_bytes)?;
+            #[cfg(feature = "generated-records")]
+            crate::disk::generated::record_version(location, entry.id, entry.attributes);
             let (checksum, offset) = (reference.checksum, location.offset + size_bytes);
             vector = FieldContent::File(FileCopy { location, checksum }, size_bytes);
             shared_location = Some(FileLocation { offset, ..location });

@@ -30,8 +30,21 @@ const EXCLUSIVE_CURRENT_FORMAT: FileFormat = FileFormat {
     ..CURRENT_FORMAT
 };
 
+/// Returns the format of a new file `current`.
+fn get_current_format() -> FileFormat {
+    // No release opens a directory with this version, whose record files are empty.
+    #[cfg(feature = "generated-records")]
+    if crate::disk::generated::is_active() {
+        return FileFormat {
+            version: u32::MAX,
+            ..CURRENT_FORMAT
+        };
+    }
+    CURRENT_FORMAT
+}
+
 fn read_current_format(path: &Path) -> io::Result<FileFormat> {
-    EXCLUSIVE_CURRENT_FORMAT.detect_version(path, CURRENT_FORMAT)
+    EXCLUSIVE_CURRENT_FORMAT.detect_version(path, get_current_format())
 }
 
 fn read_current_name(path: &Path) -> io::Result<Vec<u8>> {
@@ -100,12 +113,14 @@ impl CheckpointDirectory {
         path: &Path,
         current: Arc<ArcSwapOption<Checkpoint>>,
     ) -> io::Result<(Self, Option<FileId>)> {
+        #[cfg(feature = "generated-records")]
+        crate::disk::generated::read_environment()?;
         create_directory(path)?;
         let current_path = path.join(CURRENT_FILE_NAME);
         let is_store_file =
             |name: &String| name == CURRENT_FILE_NAME || FileKind::parse_name(name).is_some();
         if !list_file_names(path)?.iter().any(is_store_file) {
-            write_file(&current_path, CURRENT_FORMAT, &[])?;
+            write_file(&current_path, get_current_format(), &[])?;
         }
         let name = read_current_name(&current_path)?;
         let manifest_id = match FileKind::parse_name(&String::from_utf8_lossy(&name)) {
@@ -167,7 +182,7 @@ impl CheckpointDirectory {
         let checkpoint = self.describe(id, manifest)?;
         let name = id.get_name(FileKind::Manifest);
         let path = self.path.join(CURRENT_FILE_NAME);
-        if let Err(error) = write_file(&path, CURRENT_FORMAT, name.as_bytes()) {
+        if let Err(error) = write_file(&path, get_current_format(), name.as_bytes()) {
             // A failure before the rename, such as a full disk, leaves nothing to keep.
             if read_current_name(&path).map_or(true, |content| content == name.as_bytes()) {
                 self.uncertain.push(checkpoint);

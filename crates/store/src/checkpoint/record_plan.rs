@@ -208,6 +208,10 @@ impl PlannedRecord<'_> {
 
     fn redirect_reads(&self, redirection: &mut Redirection<'_>, files: &RecordFiles) {
         let mut location = files.locate_extent(self.extent);
+        #[cfg(feature = "generated-records")]
+        if let Some(row) = self.table.get_row(self.slot) {
+            crate::disk::generated::record_version(location, row.id, row.attributes.get_elided());
+        }
         if self.kind == RecordKind::Vector {
             let checksum = self.checksums[0];
             redirection.redirect_vector(self.slot, FileCopy { location, checksum });

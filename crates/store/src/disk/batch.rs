@@ -167,6 +167,8 @@ impl PageBatch {
                 None => pages.start_caching(),
             }
         }
+        #[cfg(feature = "generated-records")]
+        super::generated::redirect_reads(&mut transfers);
         run_transfers(&mut transfers);
     }
 

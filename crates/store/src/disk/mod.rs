@@ -16,6 +16,8 @@
 mod background;
 mod batch;
 mod bus_error;
+#[cfg(feature = "generated-records")]
+pub mod generated;
 mod mapped_file;
 mod pages;
 mod read_ahead;

@@ -51,6 +51,10 @@ impl Pages {
 
     /// Starts reading the pages into the page cache.
     pub fn start_caching(self) {
+        #[cfg(feature = "generated-records")]
+        if super::generated::redirect_read_ahead(self) {
+            return;
+        }
         let address = ptr::without_provenance_mut(self.start);
         // SAFETY: this advice changes no memory content, whatever is mapped in the range.
         unsafe { libc::madvise(address, self.get_size_bytes(), libc::MADV_WILLNEED) };

@@ -70,6 +70,12 @@ impl<'a> StoredBytes<'a> {
 #[inline(never)]
 fn visit_mapped<T>(mapped: &[u8], checksum: u32, visit: impl FnOnce(&[u8]) -> T) -> T {
     match prepare_access(Pages::from_bytes(mapped)) {
+        #[cfg(feature = "generated-records")]
+        Access::Background | Access::Request
+            if let Some(bytes) = super::generated::generate_field(mapped, checksum) =>
+        {
+            visit(&bytes)
+        }
         Access::Background => visit_verified_copy(mapped, checksum, visit),
         Access::Request => visit_for_request(mapped, checksum, visit),
         Access::Ended => visit_aligned_copy(&vec![0; mapped.len()], visit),

@@ -117,6 +117,17 @@ impl RecordFiles {
         };
         let path = record_file.id.get_path(FileKind::Records, directory);
         let file = record_file.mapping.get_file();
+        #[cfg(feature = "generated-records")]
+        let Some(file) = crate::disk::generated::redirect_writes(
+            file,
+            parts[parts.len() - 1].0.get_byte_range().end as u64,
+        )?
+        else {
+            // The caller computes the checksums while it appends.
+            let indexes = parts.iter().filter_map(|(_, index)| *index);
+            indexes.for_each(|index| append_record(index, &mut Vec::new()));
+            return Ok(());
+        };
         // The kernel reads a page before it overwrites a part of it. These reads overlap.
         for cells in parts.chunk_by(|left, right| left.0.page == right.0.page) {
             if matches!(cells[0].0.get_class(), SizeClass::Cell(count) if count > cells.len()) {

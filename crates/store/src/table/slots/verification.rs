@@ -71,6 +71,13 @@ impl Slots {
         let Some((file, offset)) = location else {
             return Ok(None);
         };
+        #[cfg(feature = "generated-records")]
+        if let Some(bytes) = crate::disk::generated::generate_field(
+            &file.get_bytes()[offset..][..field.get_size_bytes()],
+            field.get_checksum(),
+        ) {
+            return Ok(Some(bytes));
+        }
         let (path, mut bytes) = (file.get_path(), vec![0; field.get_size_bytes()]);
         file.get_file()
             .read_exact_at(&mut bytes, offset as u64)

@@ -18,7 +18,8 @@ const PRIORITY_COUNT: u32 = 5;
 
 /// One version of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Version {
+pub struct Version {
+    /// The number in the id.
     pub row: u32,
     /// Zero for a loaded row.
     pub revision: u32,
@@ -29,17 +30,32 @@ impl Version {
     pub fn get_draw(self) -> u64 {
         u64::from(self.revision) << 32 | u64::from(self.row)
     }
+
+    /// The inverse of [`Self::get_draw`].
+    pub fn from_draw(draw: u64) -> Self {
+        Self {
+            row: draw as u32,
+            revision: (draw >> 32) as u32,
+        }
+    }
+
+    /// Like [`Schema::parse_version`], but it reads `attributes` only up to the revision.
+    pub fn parse_unverified(id: &str, attributes: &str) -> Option<Self> {
+        let member = attributes.split(',').nth(1)?;
+        Some(Self {
+            row: id.strip_prefix(ID_PREFIX)?.parse().ok()?,
+            revision: member.strip_prefix(r#""revision":"#)?.parse().ok()?,
+        })
+    }
 }
 
-#[derive(Serialize, Deserialize, PartialEq)]
+#[derive(Deserialize, PartialEq)]
 #[serde(deny_unknown_fields)]
 struct Attributes<'a> {
     priority: u32,
     revision: u32,
     team: &'a str,
-    #[serde(skip_serializing_if = "Option::is_none")]
     tenant: Option<u32>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     text: Option<&'a str>,
 }
 
@@ -65,9 +81,12 @@ impl<'a> Attributes<'a> {
 
 /// The vector type and the optional attributes of the rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Schema {
+pub struct Schema {
+    /// The type of the stored components.
     pub vector_type: VectorType,
+    /// The number of values of the attribute `tenant`.
     pub tenant_count: Option<u32>,
+    /// The size of the attribute `text`.
     pub text_bytes: Option<u32>,
 }
 
@@ -93,8 +112,24 @@ impl Schema {
         }
     }
 
+    /// Returns the attributes of `version` as JSON.
     pub fn format_attributes(self, version: Version) -> String {
-        serde_json::to_string(&self.get_attributes(version)).expect("every key is a string")
+        // No value needs an escape, and a JSON library would spend a microsecond to test the text.
+        let Attributes {
+            priority,
+            revision,
+            team,
+            tenant,
+            text,
+        } = self.get_attributes(version);
+        let mut json = format!(r#"{{"priority":{priority},"revision":{revision},"team":"{team}""#);
+        if let Some(tenant) = tenant {
+            json += &format!(r#","tenant":{tenant}"#);
+        }
+        match text {
+            Some(text) => [&json, r#","text":""#, text, r#""}"#].concat(),
+            None => json + "}",
+        }
     }
 
     /// Returns `None` unless the benchmark could have written this id with these attributes.
@@ -109,11 +144,13 @@ impl Schema {
     }
 }
 
-pub(crate) fn format_id(row: u32) -> String {
+/// Returns the id of `row`.
+pub fn format_id(row: u32) -> String {
     format!("{ID_PREFIX}{row}")
 }
 
-pub(crate) fn format_tenant_filter(tenant: u32) -> String {
+/// Returns the filter that matches the rows of `tenant`.
+pub fn format_tenant_filter(tenant: u32) -> String {
     format!(r#"{{"tenant":{tenant}}}"#)
 }
 
@@ -138,6 +175,10 @@ mod tests {
             let attributes = schema.format_attributes(version);
             assert_eq!(parse(17, &attributes), Some(version));
             assert_eq!(parse(17, &attributes.replace(':', ": ")), Some(version));
+            assert_eq!(
+                Version::parse_unverified(&format_id(17), &attributes),
+                Some(version)
+            );
             assert_eq!(parse(18, &attributes), None);
             assert_eq!(parse(17, "{}"), None);
         }
