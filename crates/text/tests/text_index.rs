@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rand::prelude::*;
-use tidegate_text::{Bm25Query, Document, HitSink, Segment, TermSet, TextIndex};
+use tidegate_text::{Bm25Query, Document, HitSink, Segment, TermSet, TextIndex, TextReader};
 
 struct TopScores {
     k: usize,
@@ -117,11 +117,8 @@ fn searches_are_exact_while_keys_are_reused_and_segments_merge() {
             let key_count = random.random_range(1..600);
             let keys = rand::seq::index::sample(&mut random, 20_000, key_count);
             let keys = Vec::from_iter(keys.iter().map(|key| key as u32));
-            index.remove(
-                keys.iter()
-                    .copied()
-                    .filter(|key| rows.remove(key).is_some()),
-            );
+            let is_removed = |key: &u32| rows.remove(key).is_some();
+            index.remove(&Vec::from_iter(keys.iter().copied().filter(is_removed)));
             // The mean length differs between segments, so their bounds need conversion.
             let max_length = [4, 60, 15][round / 10 % 3];
             let inserted_keys = &keys[key_count / 8..];
@@ -139,7 +136,7 @@ fn searches_are_exact_while_keys_are_reused_and_segments_merge() {
                 check_queries(&index, &rows, &mut random);
             }
         }
-        index.remove(rows.into_keys());
+        index.remove(&Vec::from_iter(rows.into_keys()));
     };
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -173,8 +170,86 @@ fn a_merged_segment_counts_no_document_of_the_tail_or_of_a_later_time() {
     }
     while index.compact() {}
     assert!(index.list_segments().len() <= 2);
-    let mut reader = index.open_reader(documents[6..8].to_vec());
+    let mut reader = index.open_live_reader(documents[6..8].to_vec(), &[]);
     reader.restrict_recent_segments(6, |key| key < 8);
     let score = Bm25Query::new(&reader, &terms).score_document(&documents[1].1);
     assert_eq!(score, expected);
+}
+
+/// Compares the hits of `reader` with those of a scan of `rows`, whose statistics are counted directly.
+fn compare_with_scan(
+    index: &TextIndex,
+    reader: &TextReader,
+    rows: Vec<(u32, Arc<Document>)>,
+    terms: &TermSet,
+) {
+    let allowed_keys = Vec::from_iter(rows.iter().map(|row| row.0).filter(|key| key % 7 == 0));
+    let empty_index = TextIndex::new(None);
+    empty_index.set_hash_seed(index.get_hash_seed());
+    let scan_reader = empty_index.open_reader(rows);
+    let (query, scan_query) = (
+        Bm25Query::new(reader, terms),
+        Bm25Query::new(&scan_reader, terms),
+    );
+    let list_scores = |hits: Vec<(u32, f32)>| Vec::from_iter(hits.iter().map(|hit| hit.1));
+    let expected = list_scores(find_hits(&scan_query, 20, 7));
+    assert_eq!(list_scores(find_hits(&query, 20, 7)), expected, "{terms:?}");
+    let mut sink = TopScores {
+        k: 20,
+        key_divisor: 7,
+        hits: Vec::new(),
+    };
+    query.search_keys(index, &allowed_keys, &mut sink);
+    assert_eq!(list_scores(sink.hits), expected, "{terms:?}");
+}
+
+#[test]
+fn live_and_subset_readers_score_like_a_scan_of_their_documents() {
+    const KEY_COUNT: u32 = 48_000;
+    let (index, random) = (TextIndex::new(None), &mut StdRng::seed_from_u64(2));
+    let create_row = |key, random: &mut StdRng| {
+        let word_count = random.random_range(0..12);
+        let text = generate_text(random, word_count);
+        (key, Arc::new(Document::new(index.get_hash_seed(), [text])))
+    };
+    // The lists of `w1` to `w9` are dense, and those of the next words are long enough for a cache.
+    let mut rows = BTreeMap::from_iter((0..KEY_COUNT).map(|key| create_row(key, random)));
+    index.insert(Segment::build(&Vec::from_iter(rows.clone())));
+    // More segments than tags.
+    for key in KEY_COUNT..KEY_COUNT + 300 {
+        let row = create_row(key, random);
+        index.insert(Segment::build(std::slice::from_ref(&row)));
+        rows.extend([row]);
+    }
+    for (round, change_count) in [3, 14, 20, 2_000, 5, 25, 12_000, 30, 7]
+        .into_iter()
+        .enumerate()
+    {
+        // The sink of this test cannot reject an expired row, so none has an allowed key.
+        let expired_keys =
+            (rows.keys().copied().filter(|key| key % 7 != 0)).choose_multiple(random, 50);
+        let old_reader = index.open_live_reader(Vec::new(), &expired_keys);
+        expired_keys.iter().for_each(|key| _ = rows.remove(key));
+        let terms = TermSet::new(&format!("w1 w11 w12 {}", generate_text(random, round)));
+        // A newer reader moves the cached counts past the checkpoint of `old_reader`.
+        index.remove(&expired_keys[..20]);
+        let new_reader = index.open_live_reader(Vec::new(), &expired_keys);
+        for reader in [&new_reader, &old_reader] {
+            compare_with_scan(&index, reader, Vec::from_iter(rows.clone()), &terms);
+        }
+        index.remove(&expired_keys[20..]);
+
+        let divisor = [1, 3, 100][round % 3];
+        let members = Vec::from_iter(rows.clone().into_iter().filter(|row| row.0 % divisor == 0));
+        let reader =
+            index.open_subset_reader(Vec::new(), &Vec::from_iter(members.iter().map(|row| row.0)));
+        compare_with_scan(&index, &reader, members, &terms);
+
+        let keys = rows.keys().copied().choose_multiple(random, change_count);
+        index.remove(&keys);
+        let batch = Vec::from_iter(keys.iter().map(|&key| create_row(key, random)));
+        index.insert(Segment::build(&batch));
+        rows.extend(batch);
+        while round >= 2 && index.compact() {}
+    }
 }

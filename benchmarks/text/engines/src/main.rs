@@ -83,7 +83,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let overwrite_cost = measure_cpu(note_count, || {
         for _ in 0..note_count / BATCH_ROWS {
             let keys = Vec::from_iter(keys.choose_multiple(random, BATCH_ROWS).copied());
-            index.remove(keys.iter().copied());
+            index.remove(&keys);
             insert_notes(&index, &keys, &notes);
         }
     });
@@ -141,8 +141,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for _ in 0..3 {
             let own_cost = measure_cpu(QUERY_COUNT, || {
                 for query in &queries {
-                    let (reader, sink) =
-                        (index.open_reader(tail.clone()), &mut TopScores([0.0; 10]));
+                    let reader = index.open_live_reader(tail.clone(), &[]);
+                    let sink = &mut TopScores([0.0; 10]);
                     Bm25Query::new(&reader, &TermSet::new(query)).search(sink);
                     std::hint::black_box(sink);
                 }

@@ -1,13 +1,11 @@
 //! Ranks rows by BM25, alone or fused with their similarity to a vector.
 
-use std::sync::Arc;
-
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
-use tidegate_filter::{Filter, Scope};
+use tidegate_filter::Filter;
 use tidegate_store::{Slot, TableView};
-use tidegate_text::{Bm25Query, HitSink, TermSet, TextReader, hybrid};
+use tidegate_text::{Bm25Query, HitSink, TermSet, hybrid};
 
 use super::count::MIN_PARALLEL_COUNT;
 use super::groups::rank_groups;
@@ -23,8 +21,10 @@ use crate::text::ManagedTextIndex;
 /// A query whose terms have more postings can take over about 200 µs.
 const MAX_INTERACTIVE_POSTINGS: usize = 100_000;
 const MAX_INTERACTIVE_TERMS: usize = 32;
-/// Tokenizing and scoring a row costs about as much as visiting this many postings.
-const POSTINGS_PER_TOKENIZED_ROW: usize = 1_000;
+/// Seeking a row's postings costs about as much as a search among this many postings.
+const POSTINGS_PER_SOUGHT_ROW: usize = 32;
+/// A filter drives the seeks only if it passes less than one in this many rows.
+const MIN_SEEK_ROW_RATIO: usize = 8;
 /// Excluding an expired row from the statistics costs about as much as visiting this many postings.
 const POSTINGS_PER_EXPIRED_ROW: usize = 25;
 /// Testing a row's attributes costs about as much as setting this many bits.
@@ -91,7 +91,7 @@ impl ReadView {
         let is_large = |table: TableView<'_>| table.get_slot_count() as usize >= MIN_PARALLEL_COUNT;
         text.terms.len() > MAX_INTERACTIVE_TERMS
             || query.scope.is_some() && self.get_table().is_ok_and(is_large)
-            || Bm25Query::new(&reader, &text.terms).count_postings()
+            || reader.count_postings(&text.terms)
                 + POSTINGS_PER_EXPIRED_ROW * index.structure.expired_rows.get_row_count()
                 > MAX_INTERACTIVE_POSTINGS
             || query.filter.is_some_and(Filter::has_match)
@@ -110,7 +110,10 @@ impl ReadView {
         let index = self.get_text_index()?;
         let reader = match query.scope {
             None => index.open_reader(table)?,
-            Some(scope) => self.open_scoped_reader(index, scope, table)?,
+            // The statistics must reveal nothing about the rows outside of `scope`.
+            Some(scope) => {
+                index.open_subset_reader(table, self.list_matches(scope.get_filter())?)?
+            }
         };
         let vector_part = query.get_vector_part();
         let search = TextSearch {
@@ -126,30 +129,6 @@ impl ReadView {
             None => rank_groups(query, table, None, |round| Ok(search.rank_by_bm25(round))),
             Some(vector_part) => search.rank_hybrid(query, &vector_part, text.weight),
         }
-    }
-
-    /// Returns a reader whose statistics reveal nothing about the rows outside of `scope`.
-    fn open_scoped_reader(
-        &self,
-        index: &TrackedIndex<ManagedTextIndex>,
-        scope: &Scope,
-        table: TableView<'_>,
-    ) -> Result<TextReader> {
-        let slots = self.list_matches(scope.get_filter())?;
-        if slots.len() < table.get_row_count() / POSTINGS_PER_TOKENIZED_ROW {
-            let mut documents = Vec::with_capacity(slots.len());
-            for (slot, row) in table.read_rows_with_attributes(slots.into_iter()) {
-                let document = index.structure.tokenize_row(&row.attributes.read());
-                documents.push((slot.0, Arc::new(document)));
-                yield_thread()?;
-            }
-            let mut reader = index.structure.index.open_reader(Vec::new());
-            reader.replace_documents(documents);
-            return Ok(reader);
-        }
-        let (mut reader, mut members) = (index.open_reader(table)?, SlotSet::from_iter(slots));
-        reader.restrict_statistics(|key| members.remove(Slot(key)));
-        Ok(reader)
     }
 
     fn get_text_index(&self) -> Result<&TrackedIndex<ManagedTextIndex>> {
@@ -210,7 +189,7 @@ impl TextSearch<'_> {
 
     /// Returns the best `query.k` rows among those that have a query term.
     pub fn rank_by_bm25(&self, query: &SearchQuery<'_>) -> Ranking {
-        let (table, bm25, index) = (self.table, &self.bm25, self.index);
+        let (table, bm25) = (self.table, &self.bm25);
         let mut hits = TextHits {
             table,
             filter: query.filter.filter(|filter| !filter.is_empty()),
@@ -226,22 +205,20 @@ impl TextSearch<'_> {
             let candidates = reader.select(filter);
             let (candidate_count, posting_count) =
                 (candidates.get_list_length(), bm25.count_postings());
-            if candidate_count < posting_count / POSTINGS_PER_TOKENIZED_ROW {
-                for (slot, row) in table.read_rows_with_attributes(candidates.to_list().into_iter())
-                {
-                    if hits.test_row(slot) {
-                        hits.insert_hit(
-                            slot,
-                            bm25.score_document(&index.tokenize_row(&row.attributes.read())),
-                        );
-                    }
-                }
+            let member_count = bm25.count_members();
+            let max_count = member_count.unwrap_or(table.get_row_count() / MIN_SEEK_ROW_RATIO);
+            if candidate_count < max_count.min(posting_count / POSTINGS_PER_SOUGHT_ROW) {
+                let slots = candidates.to_list();
+                bm25.search_keys(&self.index.index, bytemuck::cast_slice(&slots), &mut hits);
                 return hits.collector.into_sorted_vec();
             }
             let tested_count = (OFFERED_ROWS_PER_HIT * query.k as f32
                 / candidates.estimate_fraction())
             .min(posting_count as f32);
-            if (candidate_count as f32) < tested_count * BITS_PER_TESTED_ROW {
+            // The candidates of a scope alone are its members.
+            if member_count.is_none_or(|count| candidate_count < count)
+                && (candidate_count as f32) < tested_count * BITS_PER_TESTED_ROW
+            {
                 hits.allowed_slots = candidates.to_slot_set();
             }
         }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rayon::ThreadPool;
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use tidegate_core::Timestamp;
 use tidegate_core::preemption::{Cancelled, yield_thread};
 use tidegate_filter::json::JsonText;
@@ -93,17 +94,14 @@ impl TrackedIndex<ManagedTextIndex> {
         slots
     }
 
-    /// Returns a reader that has every visible row of `table`, which the index must cover. Its
-    /// statistics count each of them once, and no other row.
-    pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
-        let ManagedTextIndex {
-            index, tail_cache, ..
-        } = &self.structure;
-        let mut slots = self.list_tail_slots(table.get_timestamp());
-        slots.retain(|&slot| table.is_visible(slot));
-        let rows = Vec::from_iter(table.read_rows(slots.into_iter()));
+    /// Returns the documents of `rows`, which are in the tail.
+    fn tokenize_tail(
+        &self,
+        rows: &[(Slot, Row<'_>)],
+    ) -> Result<Vec<(u32, Arc<Document>)>, Cancelled> {
+        let tail_cache = &self.structure.tail_cache;
         let mut tail = Vec::with_capacity(rows.len());
-        for ((slot, row), cached) in rows.iter().zip(tail_cache.find_documents(&rows)) {
+        for ((slot, row), cached) in rows.iter().zip(tail_cache.find_documents(rows)) {
             let document = match cached {
                 Some(document) => document,
                 None => {
@@ -123,6 +121,16 @@ impl TrackedIndex<ManagedTextIndex> {
             };
             tail.push((slot.0, document));
         }
+        Ok(tail)
+    }
+
+    /// Returns a reader that has every visible row of `table`, which the index must cover. Its
+    /// statistics count each of them once, and no other row.
+    pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
+        let mut slots = self.list_tail_slots(table.get_timestamp());
+        slots.retain(|&slot| table.is_visible(slot));
+        let rows = Vec::from_iter(table.read_rows(slots.into_iter()));
+        let tail = self.tokenize_tail(&rows)?;
         // The indexer runs meanwhile, so the segments can have rows of the tail, and later ones.
         let mut min_timestamp = (rows.iter().map(|(_, row)| row.commit_timestamp))
             .fold(table.get_timestamp().next(), Timestamp::min);
@@ -132,9 +140,23 @@ impl TrackedIndex<ManagedTextIndex> {
             (expired_slots, min_timestamp) = (Vec::new(), Timestamp::ZERO);
         }
         expired_slots.retain(|&slot| !table.is_visible(slot));
-        let mut reader = index.open_live_reader(tail, bytemuck::cast_slice(&expired_slots));
+        let expired_keys = bytemuck::cast_slice(&expired_slots);
+        let mut reader = self.structure.index.open_live_reader(tail, expired_keys);
         reader.restrict_recent_segments(min_timestamp.0, |key| table.is_visible(Slot(key)));
         Ok(reader)
+    }
+
+    /// Returns a reader of only the rows in `slots`, which must be distinct and visible in `table`.
+    pub fn open_subset_reader(
+        &self,
+        table: TableView<'_>,
+        mut slots: Vec<Slot>,
+    ) -> Result<TextReader, Cancelled> {
+        let tail_slots = FxHashSet::from_iter(self.list_tail_slots(table.get_timestamp()));
+        let rows =
+            Vec::from_iter(table.read_rows(slots.extract_if(.., |slot| tail_slots.contains(slot))));
+        let tail = self.tokenize_tail(&rows)?;
+        Ok((self.structure.index).open_subset_reader(tail, bytemuck::cast_slice(&slots)))
     }
 
     /// Returns a superset of the rows at `watermark` whose attribute `name` has all `terms`, or
@@ -262,7 +284,7 @@ impl DerivedIndex for ManagedTextIndex {
     }
 
     fn remove(&self, slots: &[Slot], _table: TableView<'_>, _thread_pool: Option<&ThreadPool>) {
-        self.index.remove(slots.iter().map(|slot| slot.0));
+        self.index.remove(bytemuck::cast_slice(slots));
         let damaged_slots = &mut *self.damaged_slots.write();
         slots.iter().for_each(|slot| _ = damaged_slots.remove(slot));
     }

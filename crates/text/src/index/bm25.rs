@@ -16,8 +16,9 @@
 
 use super::document::hash_term;
 use super::max_score::{CodeCursors, SegmentSearch, WindowScores};
-use super::postings::{Cursor, END_ORDINAL, PostingList};
-use super::{Document, TextReader};
+use super::postings::Cursor;
+use super::removals::Totals;
+use super::{Document, Segment, TextIndex, TextReader};
 use crate::TermSet;
 use crate::hybrid::{RARE_CODE_BOOST, is_rare_code};
 
@@ -31,9 +32,10 @@ pub(super) struct ImpactFunction {
 }
 
 impl ImpactFunction {
-    pub fn new(total_length: u64, document_count: usize) -> Self {
+    pub fn new(totals: Totals) -> Self {
         Self {
-            length_factor: K1 * B * document_count.max(1) as f32 / total_length.max(1) as f32,
+            length_factor: K1 * B * totals.nonempty_count.max(1) as f32
+                / totals.length.max(1) as f32,
         }
     }
 
@@ -101,12 +103,11 @@ struct CodeBonus {
     units: u32,
 }
 
-/// A query with the statistics and the postings of its terms.
+/// A query with the statistics of its terms.
 pub struct Bm25Query<'a> {
     reader: &'a TextReader,
     terms: Vec<QueryTerm>,
-    /// The index of a segment, the index of a term and its postings there, ordered by segment.
-    lists: Vec<(usize, usize, PostingList<'a>)>,
+    posting_count: usize,
     /// The indexes of the documents in the tail that have a term.
     tail_matches: Vec<usize>,
     impacts: ImpactFunction,
@@ -135,29 +136,20 @@ impl<'a> Bm25Query<'a> {
             is_rare_code: false,
             bonus_units: 0,
         }));
-        let (mut document_count, mut total_length) = (0, 0);
-        let (mut lists, mut tail_matches) = (Vec::new(), Vec::new());
+        let (mut totals, mut posting_count, mut tail_matches) = (Totals::default(), 0, Vec::new());
         for (segment_index, segment) in reader.segments.iter().enumerate() {
-            let subset = reader.subsets.get(segment_index).and_then(Option::as_ref);
-            document_count += subset.map_or(segment.nonempty_count, |subset| subset.nonempty_count);
-            total_length += subset.map_or(segment.total_length, |subset| subset.total_length);
-            for (term_index, term) in query_terms.iter_mut().enumerate() {
+            let subset = reader.subsets.get(segment_index);
+            totals.add(subset.map_or(segment.totals, |subset| subset.totals));
+            for term in &mut query_terms {
                 if let Some(list) = segment.find_list(term.hash) {
-                    match subset {
-                        None => term.match_count += list.len(),
-                        Some(subset) => {
-                            Cursor::new(list).visit_range(0, END_ORDINAL, |ordinal, _| {
-                                term.match_count += usize::from(subset.contains(ordinal));
-                            })
-                        }
-                    }
-                    lists.push((segment_index, term_index, list));
+                    let length = list.postings.len();
+                    term.match_count += subset.map_or(length, |subset| subset.count_matches(list));
+                    posting_count += length;
                 }
             }
         }
         for (index, (_, document)) in reader.tail.iter().enumerate() {
-            document_count += usize::from(document.length > 0);
-            total_length += u64::from(document.length);
+            totals.add(Totals::from_lengths([document.length]));
             for term in &mut query_terms {
                 if document.find_frequency(term.hash).is_some() {
                     term.match_count += 1;
@@ -166,6 +158,7 @@ impl<'a> Bm25Query<'a> {
             }
         }
         tail_matches.dedup();
+        let document_count = totals.nonempty_count;
         for (term, text) in query_terms.iter_mut().zip(terms.iter()) {
             let ratio = (document_count as f64 + 1.0) / (term.match_count as f64 + 0.5);
             term.weight = (K1 + 1.0) * ratio.ln() as f32;
@@ -191,10 +184,10 @@ impl<'a> Bm25Query<'a> {
         Self {
             reader,
             terms: query_terms,
-            lists,
+            posting_count,
             code_bonuses,
             tail_matches,
-            impacts: ImpactFunction::new(total_length, document_count),
+            impacts: ImpactFunction::new(totals),
             unit_score,
         }
     }
@@ -218,8 +211,16 @@ impl<'a> Bm25Query<'a> {
 
     /// Returns the number of postings of the terms, which bounds the cost of a search.
     pub fn count_postings(&self) -> usize {
-        let lengths = self.lists.iter().map(|(_, _, list)| list.len());
-        lengths.sum::<usize>() + self.tail_matches.len()
+        self.posting_count + self.tail_matches.len()
+    }
+
+    /// Returns the number of documents in the segments, if the reader is that of a
+    /// [subset](TextIndex::open_subset_reader).
+    pub fn count_members(&self) -> Option<usize> {
+        let subsets = self.reader.subsets.iter();
+        subsets
+            .map(|subset| Some(subset.get_members()?.len()))
+            .sum()
     }
 
     /// Returns the score of `document`, which need not be in the index. It is zero without a query term.
@@ -241,36 +242,61 @@ impl<'a> Bm25Query<'a> {
     /// Offers `sink` every allowed document that has a query term and exceeds its threshold.
     pub fn search(&self, sink: &mut impl HitSink) {
         let mut window = WindowScores::default();
-        for lists in self.lists.chunk_by(|left, right| left.0 == right.0) {
-            let segment = &*self.reader.segments[lists[0].0];
-            let search = SegmentSearch {
-                segment,
-                impact_ratio: self
-                    .impacts
-                    .compute_max_ratio(segment.get_impact_function()),
-                unit_score: self.unit_score,
-            };
-            let terms = lists
-                .iter()
-                .map(|&(_, term_index, list)| (self.get_scorer(&self.terms[term_index]), list));
-            let codes = self.code_bonuses.iter().filter_map(|code| {
-                let find_list = |&index: &usize| segment.find_list(self.terms[index].hash);
-                let (rarest_pair, other_pairs) = code.pairs.split_first()?;
-                Some(CodeCursors {
-                    rarest_pair: Cursor::new(find_list(rarest_pair)?),
-                    other_pairs: (other_pairs.iter())
-                        .map(|pair| find_list(pair).map(Cursor::new))
-                        .collect(),
-                    bonus_units: code.units,
-                })
-            });
-            search.run(terms, &mut Vec::from_iter(codes), &mut window, sink);
+        for (index, segment) in self.reader.segments.iter().enumerate() {
+            let members = (self.reader.subsets.get(index)).and_then(|subset| subset.get_members());
+            self.search_segment(segment, members, &mut window, sink);
         }
+        self.search_tail(sink);
+    }
+
+    /// Like [`search`](Self::search), but may omit the documents without one of `keys`, and takes time in
+    /// proportion to their number. `index` is that of the reader.
+    pub fn search_keys(&self, index: &TextIndex, keys: &[u32], sink: &mut impl HitSink) {
+        let mut window = WindowScores::default();
+        for (segment, ordinals) in index.locate_keys(keys) {
+            self.search_segment(&segment, Some(&ordinals), &mut window, sink);
+        }
+        self.search_tail(sink);
+    }
+
+    fn search_segment(
+        &self,
+        segment: &Segment,
+        members: Option<&[u32]>,
+        window: &mut WindowScores,
+        sink: &mut impl HitSink,
+    ) {
+        let find_list = |term: &QueryTerm| segment.find_list(term.hash);
+        let terms =
+            (self.terms.iter()).filter_map(|term| Some((self.get_scorer(term), find_list(term)?)));
+        let codes = self.code_bonuses.iter().filter_map(|code| {
+            let open_cursor =
+                |&index: &usize| Some(Cursor::new(find_list(&self.terms[index])?.postings));
+            let (rarest_pair, other_pairs) = code.pairs.split_first()?;
+            Some(CodeCursors {
+                rarest_pair: open_cursor(rarest_pair)?,
+                other_pairs: other_pairs.iter().map(open_cursor).collect(),
+                bonus_units: code.units,
+            })
+        });
+        let search = SegmentSearch {
+            segment,
+            impact_ratio: self
+                .impacts
+                .compute_max_ratio(segment.get_impact_function()),
+            unit_score: self.unit_score,
+        };
+        search.run(&Vec::from_iter(terms), codes, members, window, sink);
+    }
+
+    fn search_tail(&self, sink: &mut impl HitSink) {
         for &index in &self.tail_matches {
             let (key, document) = &self.reader.tail[index];
-            let score = self.score_document(document);
-            if score > sink.get_threshold() && sink.is_allowed(*key) {
-                sink.submit_hit(*key, score);
+            if sink.is_allowed(*key) {
+                let score = self.score_document(document);
+                if score > sink.get_threshold() {
+                    sink.submit_hit(*key, score);
+                }
             }
         }
     }

@@ -4,10 +4,16 @@
 //! threshold are *optional*, and a hit must have one of the other, *essential* terms. Only their
 //! postings are enumerated. The optional terms are looked up for the candidates that can still
 //! exceed the threshold.
+//!
+//! A search can be limited to a list of *members*. Its windows are then runs of that list, and the cursors
+//! skip the postings between its ordinals.
+
+use std::cmp::Reverse;
 
 use super::Segment;
 use super::bm25::{HitSink, TermScorer};
-use super::postings::{Cursor, END_ORDINAL, PostingList};
+use super::postings::{Cursor, END_ORDINAL};
+use super::term_list::TermList;
 
 /// Windows start this short, so that a threshold exists before many postings are scored.
 const MIN_WINDOW_LENGTH: u32 = 256;
@@ -22,6 +28,29 @@ pub(super) struct WindowScores {
     sums: Vec<u32>,
     /// Ordinals and their scores, ascending by ordinal.
     candidates: Vec<(u32, u32)>,
+    /// The input and the output of [`Cursor::find_postings`].
+    ordinals: Vec<u32>,
+    postings: Vec<(u32, u32)>,
+    optional_terms: Vec<TermState>,
+    essential_terms: Vec<TermState>,
+}
+
+impl WindowScores {
+    /// Divides `terms` into optional and essential ones, and returns the sum of the former's bounds.
+    fn divide_terms(&mut self, terms: impl Iterator<Item = TermState>, threshold: u32) -> u32 {
+        self.optional_terms.clear();
+        self.essential_terms.clear();
+        let mut optional_bound = 0;
+        for term in terms {
+            if optional_bound + term.window_bound <= threshold {
+                optional_bound += term.window_bound;
+                self.optional_terms.push(term);
+            } else {
+                self.essential_terms.push(term);
+            }
+        }
+        optional_bound
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -60,74 +89,95 @@ pub(super) struct SegmentSearch<'a> {
 }
 
 impl<'a> SegmentSearch<'a> {
+    /// Searches `members`, which must ascend, or else all documents.
     pub fn run(
         &self,
-        lists: impl Iterator<Item = (TermScorer, PostingList<'a>)> + Clone,
-        codes: &mut [CodeCursors<'a>],
+        lists: &[(TermScorer, TermList<'a>)],
+        codes: impl Iterator<Item = CodeCursors<'a>>,
+        mut members: Option<&[u32]>,
         window: &mut WindowScores,
         sink: &mut impl HitSink,
     ) {
-        let create_state = |(cursor_index, (scorer, list)): (_, (_, PostingList<'_>))| TermState {
-            cursor_index,
-            scorer,
-            posting_count: list.len() as u32,
-            segment_bound: self.compute_bound(scorer, list.max_impact),
-            window_bound: 0,
-        };
-        let mut terms = Vec::from_iter(lists.clone().enumerate().map(create_state));
+        let mut terms = Vec::from_iter(lists.iter().enumerate().map(|(index, &(scorer, list))| {
+            let segment_bound = self.compute_bound(scorer, list.postings.max_impact);
+            TermState {
+                cursor_index: index,
+                scorer,
+                posting_count: list.postings.len() as u32,
+                segment_bound,
+                window_bound: segment_bound,
+            }
+        }));
         if terms.iter().map(|term| term.segment_bound).sum::<u32>() <= self.get_threshold(sink) {
             return;
         }
         // The first terms save the most postings for their share of the threshold.
         let get_cost = |term: &TermState| term.segment_bound as f32 / term.posting_count as f32;
         terms.sort_unstable_by(|left, right| get_cost(left).total_cmp(&get_cost(right)));
-        let mut cursors = Vec::from_iter(lists.map(|(_, list)| Cursor::new(list)));
-        let (mut optional, mut essential) = (Vec::new(), Vec::new());
+        let mut cursors = Vec::from_iter(lists.iter().map(|(_, list)| Cursor::new(list.postings)));
+        for (cursor, (_, list)) in cursors.iter_mut().zip(lists) {
+            cursor.set_bitmap(list.load_bitmap());
+        }
+        let mut codes = Vec::from_iter(codes);
         let (mut end, mut window_length) = (0, MIN_WINDOW_LENGTH);
         loop {
             let threshold = self.get_threshold(sink);
-            let (mut start, mut budget) = (END_ORDINAL, threshold);
-            for term in &terms {
-                match budget.checked_sub(term.segment_bound) {
-                    Some(rest) => budget = rest,
-                    None => start = start.min(cursors[term.cursor_index].seek(end)),
+            let optional_bound;
+            if let Some(members) = &mut members {
+                optional_bound = window.divide_terms(terms.iter().copied(), threshold);
+                if members.is_empty() || window.essential_terms.is_empty() {
+                    return;
                 }
+                let ordinals;
+                (ordinals, *members) = members.split_at(members.len().min(window_length as usize));
+                self.list_member_candidates(
+                    &mut cursors,
+                    ordinals,
+                    threshold - optional_bound,
+                    window,
+                );
+            } else {
+                let (mut start, mut budget) = (END_ORDINAL, threshold);
+                for term in &terms {
+                    match budget.checked_sub(term.segment_bound) {
+                        Some(rest) => budget = rest,
+                        None => start = start.min(cursors[term.cursor_index].seek(end)),
+                    }
+                }
+                if start == END_ORDINAL {
+                    return;
+                }
+                end = start + window_length;
+                let window_terms = terms.iter().filter_map(|&term| {
+                    let max_impact = cursors[term.cursor_index].find_max_impact(start, end);
+                    let window_bound = self.compute_bound(term.scorer, max_impact);
+                    (max_impact > 0.0).then_some(TermState {
+                        window_bound,
+                        ..term
+                    })
+                });
+                optional_bound = window.divide_terms(window_terms, threshold);
+                self.list_candidates(
+                    &mut cursors,
+                    (start, end),
+                    threshold - optional_bound,
+                    window,
+                );
             }
-            if start == END_ORDINAL {
-                return;
-            }
-            end = start + window_length;
             window_length = (2 * window_length).min(MAX_WINDOW_LENGTH as u32);
 
-            optional.clear();
-            essential.clear();
-            let mut optional_bound = 0;
-            for mut term in terms.iter().copied() {
-                let max_impact = cursors[term.cursor_index].find_max_impact(start, end);
-                if max_impact == 0.0 {
-                    continue;
-                }
-                term.window_bound = self.compute_bound(term.scorer, max_impact);
-                if optional_bound + term.window_bound <= threshold {
-                    optional_bound += term.window_bound;
-                    optional.push(term);
-                } else {
-                    essential.push(term);
-                }
-            }
-            let min_units = threshold - optional_bound;
-            self.list_candidates(&essential, &mut cursors, (start, end), min_units, window);
+            (window.candidates)
+                .retain(|&(ordinal, _)| sink.is_allowed(self.segment.keys[ordinal as usize]));
+            self.add_optional_terms(&mut cursors, threshold, optional_bound, window);
             let candidates = &mut window.candidates;
-            candidates.retain(|&(ordinal, _)| sink.is_allowed(self.segment.keys[ordinal as usize]));
-            for term in optional.iter().rev() {
-                optional_bound -= term.window_bound;
-                let cursor = &mut cursors[term.cursor_index];
-                self.add_optional_term(term.scorer, cursor, threshold - optional_bound, candidates);
-            }
-            for (ordinal, mut units) in candidates.drain(..) {
-                for code in &mut *codes {
-                    units -= code.find_excess_units(ordinal);
+            for code in &mut codes {
+                for (ordinal, units) in &mut *candidates {
+                    *units -= code.find_excess_units(*ordinal);
                 }
+            }
+            // The sink need not test the rows that the better ones displace.
+            candidates.sort_unstable_by_key(|&(_, units)| Reverse(units));
+            for (ordinal, units) in candidates.drain(..) {
                 if let Some(key) = self.segment.get_live_key(ordinal) {
                     sink.submit_hit(key, units as f32 * self.unit_score);
                 }
@@ -144,15 +194,19 @@ impl<'a> SegmentSearch<'a> {
         scorer.convert_impact((max_impact * self.impact_ratio * ROUNDING_FACTOR).min(1.0))
     }
 
-    /// Lists the documents in `start..end` whose score for `terms` exceeds `min_units`.
+    /// Lists the documents in `start..end` whose score for the essential terms exceeds `min_units`.
     fn list_candidates(
         &self,
-        terms: &[TermState],
         cursors: &mut [Cursor<'_>],
         (start, end): (u32, u32),
         min_units: u32,
-        WindowScores { sums, candidates }: &mut WindowScores,
+        window: &mut WindowScores,
     ) {
+        let (terms, sums, candidates) = (
+            &window.essential_terms[..],
+            &mut window.sums,
+            &mut window.candidates,
+        );
         let lengths = &self.segment.lengths[..];
         let mut add_candidate = |ordinal, units| {
             if units > min_units {
@@ -196,20 +250,60 @@ impl<'a> SegmentSearch<'a> {
         }
     }
 
-    /// Adds a term's score to `candidates`, and keeps those that then exceed `min_units`.
-    fn add_optional_term(
+    /// Lists the `members` whose score for the essential terms exceeds `min_units`.
+    fn list_member_candidates(
         &self,
-        scorer: TermScorer,
-        cursor: &mut Cursor<'_>,
+        cursors: &mut [Cursor<'_>],
+        members: &[u32],
         min_units: u32,
-        candidates: &mut Vec<(u32, u32)>,
+        window: &mut WindowScores,
     ) {
-        candidates.retain_mut(|(ordinal, units)| {
-            if cursor.seek(*ordinal) == *ordinal {
-                let length = self.segment.lengths[*ordinal as usize];
-                *units += scorer.compute_units(cursor.get_frequency(), length);
+        let sums = &mut window.sums;
+        sums.resize(MAX_WINDOW_LENGTH, 0);
+        for term in &window.essential_terms {
+            cursors[term.cursor_index].find_postings(members, &mut window.postings);
+            for &(index, frequency) in &window.postings {
+                let length = self.segment.lengths[members[index as usize] as usize];
+                sums[index as usize] += term.scorer.compute_units(frequency, length);
             }
-            *units > min_units
-        });
+        }
+        let scores = (members.iter().copied()).zip(sums.iter_mut().map(std::mem::take));
+        window
+            .candidates
+            .extend(scores.filter(|&(_, units)| units > min_units));
+    }
+
+    /// Adds the scores of the optional terms, whose bounds sum to `optional_bound`, and keeps the candidates
+    /// that exceed `threshold`.
+    fn add_optional_terms(
+        &self,
+        cursors: &mut [Cursor<'_>],
+        threshold: u32,
+        mut optional_bound: u32,
+        window: &mut WindowScores,
+    ) {
+        let (candidates, ordinals) = (&mut window.candidates, &mut window.ordinals);
+        for term in window.optional_terms.iter().rev() {
+            if candidates.is_empty() {
+                return;
+            }
+            ordinals.clear();
+            ordinals.extend(candidates.iter().map(|&(ordinal, _)| ordinal));
+            cursors[term.cursor_index].find_postings(ordinals, &mut window.postings);
+            for &(index, frequency) in &window.postings {
+                let (ordinal, units) = &mut candidates[index as usize];
+                *units += term
+                    .scorer
+                    .compute_units(frequency, self.segment.lengths[*ordinal as usize]);
+            }
+            optional_bound -= term.window_bound;
+            let mut count = 0;
+            for index in 0..candidates.len() {
+                let candidate = candidates[index];
+                candidates[count] = candidate;
+                count += usize::from(candidate.1 > threshold - optional_bound);
+            }
+            candidates.truncate(count);
+        }
     }
 }

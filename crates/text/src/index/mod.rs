@@ -9,12 +9,16 @@
 
 mod bm25;
 mod document;
+mod locations;
 mod max_score;
 mod postings;
 mod reader;
+mod removals;
 mod segment;
+mod term_list;
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -23,6 +27,8 @@ use parking_lot::RwLock;
 
 pub use self::bm25::{Bm25Query, HitSink};
 pub use self::document::Document;
+use self::locations::{LocatedKeys, Locations};
+use self::reader::DocumentSubset;
 pub use self::reader::TextReader;
 pub use self::segment::Segment;
 
@@ -36,8 +42,8 @@ const REMOVED_DOCUMENT_RATIO: usize = 4;
 const MAX_MERGED_DOCUMENTS: usize = 1 << 22;
 /// Keeps the offsets within a segment below 2^32.
 const MAX_MERGED_BYTES: usize = 1 << 30;
-/// The keys that [`TextIndex::find_segments`] looks up without letting an update in.
-const KEYS_PER_LOCK: usize = 1_024;
+/// The keys that [`TextIndex::locate_keys`] looks up without letting an update in.
+const KEYS_PER_LOCK: usize = 4_096;
 
 /// The inverted index of one collection.
 ///
@@ -45,8 +51,8 @@ const KEYS_PER_LOCK: usize = 1_024;
 pub struct TextIndex {
     /// Largest first, so that a search has a high threshold early.
     segments: ArcSwap<Vec<Arc<Segment>>>,
-    /// For each key, its ordinal in the segment that has it. Held exclusively during every change.
-    ordinals: RwLock<Vec<u32>>,
+    /// Held exclusively during every change.
+    locations: RwLock<Locations>,
     max_merge_bytes: usize,
     /// Random, so that no pair of terms collides on every replica.
     hash_seed: AtomicU64,
@@ -58,7 +64,7 @@ impl TextIndex {
     pub fn new(max_merge_bytes: Option<usize>) -> Self {
         Self {
             segments: ArcSwap::default(),
-            ordinals: RwLock::default(),
+            locations: RwLock::default(),
             max_merge_bytes: max_merge_bytes.unwrap_or(usize::MAX).min(MAX_MERGED_BYTES),
             hash_seed: AtomicU64::new(rand::random()),
         }
@@ -82,18 +88,32 @@ impl TextIndex {
     /// Returns segments that have all of `keys` that are in the index. A concurrent merge can put a
     /// document in several of them.
     pub fn find_segments(&self, keys: &[u32]) -> Vec<Arc<Segment>> {
-        let mut found = Vec::new();
+        let mut segments = Vec::from_iter(self.locate_keys(keys).into_iter().map(|found| found.0));
+        let mut addresses = HashSet::new();
+        segments.retain(|segment| addresses.insert(Arc::as_ptr(segment)));
+        segments
+    }
+
+    /// Returns the ascending ordinals of `keys`, by segment. A key that is not in the index can yield any
+    /// live document. After a concurrent change, a segment can have several entries.
+    fn locate_keys(&self, keys: &[u32]) -> Vec<(Arc<Segment>, Vec<u32>)> {
+        let mut copies = Vec::<(Arc<Vec<Arc<Segment>>>, LocatedKeys)>::new();
         for keys in keys.chunks(KEYS_PER_LOCK) {
-            let (ordinals, segments) = (self.ordinals.read(), self.segments.load());
-            for &key in keys {
-                let has_key = |segment: &&Arc<Segment>| {
-                    segment.get_live_key(ordinals[key as usize]) == Some(key)
-                };
-                if let Some(segment) = segments.iter().rfind(has_key)
-                    && !found.iter().any(|other| Arc::ptr_eq(other, segment))
-                {
-                    found.push(Arc::clone(segment));
-                }
+            let (locations, segments) = (self.locations.read(), self.segments.load_full());
+            if (copies.last()).is_none_or(|(last, _)| !Arc::ptr_eq(last, &segments)) {
+                copies.push((segments, LocatedKeys::default()));
+            }
+            let (_, located_keys) = copies.last_mut().expect("the segments have an entry");
+            locations.copy_entries(keys, located_keys);
+        }
+        let mut found = Vec::new();
+        for (segments, located_keys) in copies {
+            for (segment, mut ordinals) in segments
+                .iter()
+                .zip(located_keys.list_ordinals(&segments, false))
+            {
+                ordinals.retain(|&ordinal| !segment.removals.contains(ordinal));
+                found.extend((!ordinals.is_empty()).then(|| (Arc::clone(segment), ordinals)));
             }
         }
         found
@@ -116,43 +136,57 @@ impl TextIndex {
         tail: Vec<(u32, Arc<Document>)>,
         expired_keys: &[u32],
     ) -> TextReader {
-        let ordinals = self.ordinals.read();
+        let (locations, mut located_keys) = (self.locations.read(), LocatedKeys::default());
         let mut reader = self.open_reader(tail);
-        let segments = &reader.segments;
-        reader.subsets = Vec::from_iter(segments.iter().map(|segment| {
-            let has_removals = segment.get_live_count() < segment.get_document_count();
-            has_removals.then(|| segment.copy_live_documents())
-        }));
-        for &key in expired_keys {
-            if let Some(&ordinal) = ordinals.get(key as usize)
-                && let Some(index) =
-                    (segments.iter()).position(|segment| segment.get_live_key(ordinal) == Some(key))
-            {
-                reader.subsets[index]
-                    .get_or_insert_with(|| segments[index].copy_live_documents())
-                    .exclude_document(&segments[index], ordinal);
-            }
-        }
+        locations.copy_entries(expired_keys, &mut located_keys);
+        drop(locations);
+        // The subsets may include later removals. Those documents have expired, so they do not count anyway.
+        let expired_ordinals = located_keys.list_ordinals(&reader.segments, true);
+        let segments = reader.segments.iter().zip(expired_ordinals);
+        reader.subsets = Vec::from_iter(
+            segments.map(|(segment, ordinals)| DocumentSubset::from_exclusions(segment, ordinals)),
+        );
         reader
+    }
+
+    /// Returns a reader of `tail` and of the documents with the distinct `keys`, which must be in the index
+    /// and not in `tail`. Its statistics and its searches take time in proportion to their number.
+    pub fn open_subset_reader(&self, tail: Vec<(u32, Arc<Document>)>, keys: &[u32]) -> TextReader {
+        let create_subset = |(segment, ordinals): (Arc<Segment>, _)| {
+            let subset = DocumentSubset::from_members(&segment, ordinals);
+            (segment, subset)
+        };
+        let (segments, subsets) = self
+            .locate_keys(keys)
+            .into_iter()
+            .map(create_subset)
+            .unzip();
+        TextReader {
+            segments: Arc::new(segments),
+            subsets,
+            ..self.open_reader(tail)
+        }
     }
 
     /// Adds the documents of `segment`, whose keys must not be in the index.
     pub fn insert(&self, segment: Segment) {
-        self.replace_segments(&mut self.ordinals.write(), &[], segment);
+        self.replace_segments(&mut self.locations.write(), &[], segment);
     }
 
     /// Removes documents, whose keys must be in the index.
-    pub fn remove(&self, keys: impl IntoIterator<Item = u32>) {
-        let ordinals = self.ordinals.write();
-        let segments = self.segments.load();
-        for key in keys {
-            let ordinal = ordinals[key as usize];
-            segments
-                .iter()
-                .find(|segment| segment.get_live_key(ordinal) == Some(key))
-                .expect("a removed key is in the index")
-                .remove_document(ordinal);
+    pub fn remove(&self, keys: &[u32]) {
+        let (locations, mut located_keys) = (self.locations.write(), LocatedKeys::default());
+        let (segments, mut removed_count) = (self.segments.load(), 0);
+        locations.copy_entries(keys, &mut located_keys);
+        for (segment, mut ordinals) in segments
+            .iter()
+            .zip(located_keys.list_ordinals(&segments, true))
+        {
+            ordinals.retain(|&ordinal| !segment.removals.contains(ordinal));
+            segment.remove_documents(&ordinals);
+            removed_count += ordinals.len();
         }
+        assert_eq!(removed_count, keys.len(), "a removed key is in the index");
     }
 
     /// Returns whether [`compact`](Self::compact) has work.
@@ -167,27 +201,27 @@ impl TextIndex {
             return false;
         }
         let merge = Segment::merge(&inputs, |_| true, || {});
-        let mut ordinals = self.ordinals.write();
-        self.replace_segments(&mut ordinals, &inputs, merge.apply_later_removals());
+        let mut locations = self.locations.write();
+        self.replace_segments(&mut locations, &inputs, merge.apply_later_removals());
         true
     }
 
     /// Returns the size of the index.
     pub fn get_memory_bytes(&self) -> usize {
-        let ordinal_bytes = self.ordinals.read().capacity() * size_of::<u32>();
-        ordinal_bytes + sum_memory_bytes(&self.segments.load())
+        let location_bytes = self.locations.read().get_memory_bytes();
+        location_bytes + sum_memory_bytes(&self.segments.load())
     }
 
-    fn replace_segments(&self, ordinals: &mut Vec<u32>, inputs: &[Arc<Segment>], output: Segment) {
-        for ordinal in 0..output.get_document_count() as u32 {
-            if let Some(key) = output.get_live_key(ordinal) {
-                ordinals.resize(ordinals.len().max(key as usize + 1), 0);
-                ordinals[key as usize] = ordinal;
-            }
-        }
+    fn replace_segments(
+        &self,
+        locations: &mut Locations,
+        inputs: &[Arc<Segment>],
+        mut output: Segment,
+    ) {
         let mut segments = Vec::clone(&self.segments.load());
         segments.retain(|segment| !inputs.iter().any(|input| Arc::ptr_eq(input, segment)));
         if output.get_live_count() > 0 {
+            locations.insert_segment(&mut output, &segments);
             segments.push(Arc::new(output));
         }
         segments.sort_by_key(|segment| Reverse(segment.get_document_count()));

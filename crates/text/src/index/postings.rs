@@ -4,10 +4,28 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{Pod, Zeroable};
+use tidegate_kernels::prefetch;
 
 pub(super) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 /// The ordinal of a cursor that has passed its last posting.
 pub(super) const END_ORDINAL: u32 = u32::MAX;
+
+/// Returns whether the bitmap `words`, which continues with zeros, has `ordinal`.
+#[inline]
+pub(super) fn has_bit(words: &[u64], ordinal: u32) -> bool {
+    let word = words.get(ordinal as usize / 64);
+    word.is_some_and(|word| word >> (ordinal % 64) & 1 != 0)
+}
+
+/// Like `partition_point`, in time that is logarithmic in the result.
+#[inline]
+fn count_leading<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> usize {
+    let (mut start, mut end) = (0, 0);
+    while items.get(end).is_some_and(&predicate) {
+        (start, end) = (end + 1, 2 * end + 1);
+    }
+    start + items[start..end.min(items.len())].partition_point(predicate)
+}
 
 /// An ordinal of 24 bits, followed by the term's frequency in that document.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -89,6 +107,15 @@ impl PostingList<'_> {
     pub fn len(&self) -> usize {
         self.blocks.len() * BLOCK_LENGTH + self.remainder.len()
     }
+
+    /// Passes the ordinals of each block to `visit`.
+    #[inline]
+    pub fn visit_ordinals(self, mut visit: impl FnMut(&[u32])) {
+        let mut cursor = Cursor::new(self);
+        while cursor.decode_next_block() {
+            visit(&cursor.ordinals[..cursor.length]);
+        }
+    }
 }
 
 /// Moves forward through a [`PostingList`].
@@ -104,6 +131,10 @@ pub(super) struct Cursor<'a> {
     /// Padded with [`END_ORDINAL`].
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
+    /// The frequencies of the current block and their bit width, until `frequencies` has them.
+    packed_frequencies: Option<(&'a [u8], u8)>,
+    /// The ordinals of the list. It spares the seeks for absent ones.
+    bitmap: Option<&'a [u64]>,
 }
 
 impl<'a> Cursor<'a> {
@@ -117,7 +148,98 @@ impl<'a> Cursor<'a> {
             decoded_max_impact: 0.0,
             ordinals: [END_ORDINAL; BLOCK_LENGTH],
             frequencies: [0; BLOCK_LENGTH],
+            packed_frequencies: None,
+            bitmap: None,
         }
+    }
+
+    pub fn set_bitmap(&mut self, bitmap: Option<&'a [u64]>) {
+        self.bitmap = bitmap;
+    }
+
+    /// Replaces `output` by the index and the frequency of each of the ascending `targets` that the list
+    /// has. Like [`seek`](Self::seek), it only moves forward.
+    pub fn find_postings(&mut self, targets: &[u32], output: &mut Vec<(u32, u32)>) {
+        output.clear();
+        let Some(words) = self.bitmap else {
+            return self.visit_members(targets, |index, cursor| {
+                output.push((index as u32, cursor.get_frequency()));
+            });
+        };
+        // Without branches, the cache misses of these tests overlap.
+        let (mut members, mut count) = (vec![0; targets.len()], 0);
+        output.resize(targets.len(), (0, 0));
+        for (index, &target) in (0..).zip(targets) {
+            (members[count], output[count].0) = (target, index);
+            count += usize::from(has_bit(words, target));
+        }
+        output.truncate(count);
+        self.visit_members(&members[..count], |index, cursor| {
+            output[index].1 = cursor.get_frequency()
+        });
+    }
+
+    /// Moves to each of the ascending `targets` that the list has, and passes its index to `visit`.
+    #[inline]
+    pub fn visit_members(&mut self, targets: &[u32], mut visit: impl FnMut(usize, &mut Self)) {
+        // Indexes in `run` and in the current block.
+        let mut matches = [(0, 0); BLOCK_LENGTH + 1];
+        let mut start = 0;
+        for (next_block, end) in self.prefetch_blocks(targets) {
+            let run = &targets[start..end];
+            self.next_block = next_block;
+            if !self.has_decoded(run[0]) {
+                self.decode_next_block();
+            }
+            let (ordinals, mut count) = (&self.ordinals[..self.length], 0);
+            // These binary searches are independent and have no branches, so they overlap.
+            if run.len() <= 2 * ordinals.len() {
+                for (index, &target) in (0_u32..).zip(run) {
+                    let position = self.ordinals.partition_point(|&ordinal| ordinal < target);
+                    matches[count] = (index, position as u32);
+                    count += usize::from(ordinals[position] == target);
+                }
+            } else {
+                for (position, &ordinal) in (0..).zip(ordinals) {
+                    let index = run.partition_point(|&target| target < ordinal);
+                    matches[count] = (index as u32, position);
+                    count += usize::from(run.get(index) == Some(&ordinal));
+                }
+            }
+            for &(index, position) in &matches[..count] {
+                self.position = position as usize;
+                visit(start + index as usize, self);
+            }
+            start = end;
+        }
+    }
+
+    /// Divides `targets` into runs that one block each would have, and starts loading those blocks, so
+    /// that their cache misses overlap. Returns the `next_block` and the end of each run.
+    fn prefetch_blocks(&self, targets: &[u32]) -> Vec<(usize, usize)> {
+        let (mut next_block, mut runs) = (self.next_block, Vec::new());
+        let mut end = count_leading(targets, |&target| self.has_decoded(target));
+        runs.extend((end > 0).then_some((next_block, end)));
+        while let Some(&target) = targets.get(end)
+            && let Some(blocks) = self.list.blocks.get(next_block..)
+        {
+            next_block += count_leading(blocks, |block| block.last_ordinal < target);
+            let last_ordinal = match (self.list.blocks.get(next_block), self.list.remainder.last())
+            {
+                (Some(block), _) => {
+                    let size =
+                        BLOCK_LENGTH / 8 * usize::from(block.ordinal_bits + block.frequency_bits);
+                    prefetch(&self.list.bytes[block.byte_offset as usize..][..size]);
+                    block.last_ordinal
+                }
+                (None, Some(last)) if last.get_ordinal() >= target => last.get_ordinal(),
+                _ => break,
+            };
+            end += count_leading(&targets[end..], |&target| target <= last_ordinal);
+            runs.push((next_block, end));
+            next_block += 1;
+        }
+        runs
     }
 
     /// Moves to the first posting at or after `target`, and returns its ordinal or [`END_ORDINAL`].
@@ -139,8 +261,17 @@ impl<'a> Cursor<'a> {
 
     /// Returns the frequency of the posting that [`seek`](Self::seek) found.
     #[inline]
-    pub fn get_frequency(&self) -> u32 {
+    fn get_frequency(&mut self) -> u32 {
+        self.decode_frequencies();
         self.frequencies[self.position]
+    }
+
+    #[inline]
+    fn decode_frequencies(&mut self) {
+        if let Some((bytes, bit_count)) = self.packed_frequencies.take() {
+            self.packer
+                .decompress(bytes, &mut self.frequencies, bit_count);
+        }
     }
 
     /// Passes the ordinal and the frequency of each posting in `start..end` to `visit`.
@@ -173,6 +304,7 @@ impl<'a> Cursor<'a> {
             }
             let range = self.position..self.ordinals.partition_point(|&ordinal| ordinal < end);
             start = self.ordinals[self.length - 1] + 1;
+            self.decode_frequencies();
             let frequencies = &self.frequencies[range.clone()];
             for (&ordinal, &frequency) in self.ordinals[range].iter().zip(frequencies) {
                 visit(ordinal, frequency);
@@ -218,10 +350,8 @@ impl<'a> Cursor<'a> {
 
     #[inline]
     fn skip_blocks(&mut self, target: u32) {
-        let is_before = |block: &Block| block.last_ordinal < target;
-        while self.list.blocks.get(self.next_block).is_some_and(is_before) {
-            self.next_block += 1;
-        }
+        let blocks = self.list.blocks.get(self.next_block..).unwrap_or_default();
+        self.next_block += count_leading(blocks, |block| block.last_ordinal < target);
     }
 
     /// Returns false if there is no further block.
@@ -235,14 +365,14 @@ impl<'a> Cursor<'a> {
             let (packer, ordinals) = (self.packer, &mut self.ordinals);
             let bytes = &self.list.bytes[block.byte_offset as usize..];
             let size = packer.decompress_strictly_sorted(base, bytes, ordinals, block.ordinal_bits);
-            packer.decompress(&bytes[size..], &mut self.frequencies, block.frequency_bits);
+            self.packed_frequencies = Some((&bytes[size..], block.frequency_bits));
             (self.length, self.decoded_max_impact) = (BLOCK_LENGTH, block.max_impact);
         } else {
-            for (index, posting) in self.list.remainder.iter().enumerate() {
-                self.ordinals[index] = posting.get_ordinal();
-                self.frequencies[index] = posting.get_frequency();
+            let outputs = self.ordinals.iter_mut().zip(&mut self.frequencies);
+            for ((ordinal, frequency), posting) in outputs.zip(self.list.remainder) {
+                (*ordinal, *frequency) = (posting.get_ordinal(), posting.get_frequency());
             }
-            self.length = self.list.remainder.len();
+            (self.length, self.packed_frequencies) = (self.list.remainder.len(), None);
             self.ordinals[self.length..].fill(END_ORDINAL);
             self.decoded_max_impact = self.list.max_impact;
         }

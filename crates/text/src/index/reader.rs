@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::document::hash_term;
-use super::postings::{Cursor, END_ORDINAL, PostingList};
+use super::postings::{Cursor, PostingList};
+use super::removals::{Checkpoint, Totals};
+use super::term_list::TermList;
 use super::{Document, Segment};
 use crate::TermSet;
 
@@ -12,64 +14,64 @@ pub struct TextReader {
     pub(super) segments: Arc<Vec<Arc<Segment>>>,
     pub(super) hash_seed: u64,
     pub(super) tail: Vec<(u32, Arc<Document>)>,
-    /// By segment. All documents of a segment without a subset count toward the statistics.
-    pub(super) subsets: Vec<Option<DocumentSubset>>,
+    /// By segment, or empty if all documents count toward the statistics.
+    pub(super) subsets: Vec<DocumentSubset>,
 }
 
 /// The documents of a segment that count toward the statistics.
 pub(super) struct DocumentSubset {
-    /// By ordinal.
-    pub excluded_bits: Vec<u64>,
-    pub nonempty_count: usize,
-    pub total_length: u64,
+    /// If present, the subset has the documents that are neither in it nor in `ordinals`. Otherwise it
+    /// has those in `ordinals`.
+    checkpoint: Option<Arc<Checkpoint>>,
+    /// Ascending, and not in `checkpoint`.
+    ordinals: Vec<u32>,
+    pub totals: Totals,
 }
 
 impl DocumentSubset {
-    fn new(segment: &Segment, mut is_included: impl FnMut(u32) -> bool) -> Self {
-        let mut subset = Self {
-            excluded_bits: vec![0; segment.get_document_count().div_ceil(64)],
-            nonempty_count: segment.nonempty_count,
-            total_length: segment.total_length,
-        };
-        for ordinal in 0..segment.get_document_count() as u32 {
-            if !segment.get_live_key(ordinal).is_some_and(&mut is_included) {
-                subset.exclude_document(segment, ordinal);
-            }
+    pub fn from_members(segment: &Segment, ordinals: Vec<u32>) -> Self {
+        Self {
+            checkpoint: None,
+            totals: segment.compute_totals(&ordinals),
+            ordinals,
         }
-        subset
     }
 
-    #[inline]
-    pub fn contains(&self, ordinal: u32) -> bool {
-        self.excluded_bits[ordinal as usize / 64] >> (ordinal % 64) & 1 == 0
+    /// Returns the documents that are neither removed nor among `excluded_ordinals`.
+    pub fn from_exclusions(segment: &Segment, excluded_ordinals: Vec<u32>) -> Self {
+        let (checkpoint, removed_totals, mut ordinals) = segment.removals.read_checkpoint();
+        ordinals.extend(
+            (excluded_ordinals.into_iter()).filter(|&ordinal| !checkpoint.contains(ordinal)),
+        );
+        ordinals.sort_unstable();
+        ordinals.dedup();
+        let mut totals = segment.totals;
+        totals.subtract(removed_totals);
+        totals.subtract(segment.compute_totals(&ordinals));
+        Self {
+            checkpoint: Some(checkpoint),
+            ordinals,
+            totals,
+        }
     }
 
-    pub fn exclude_document(&mut self, segment: &Segment, ordinal: u32) {
-        if self.contains(ordinal) {
-            let length = segment.lengths[ordinal as usize];
-            self.excluded_bits[ordinal as usize / 64] |= 1 << (ordinal % 64);
-            self.nonempty_count -= usize::from(length > 0);
-            self.total_length -= u64::from(length);
+    /// Returns the documents, if the subset lists them.
+    pub fn get_members(&self) -> Option<&[u32]> {
+        self.checkpoint.is_none().then_some(&self.ordinals)
+    }
+
+    /// Returns how many documents of `list` the subset has.
+    pub fn count_matches(&self, list: TermList<'_>) -> usize {
+        let listed_count = list.count_members(&self.ordinals);
+        match &self.checkpoint {
+            Some(checkpoint) => list.postings.len() - list.count_removed(checkpoint) - listed_count,
+            None => listed_count,
         }
     }
 }
 
 impl TextReader {
-    /// Makes the reader have only `documents`, each with its key.
-    pub fn replace_documents(&mut self, documents: Vec<(u32, Arc<Document>)>) {
-        (self.segments, self.tail) = (Arc::default(), documents);
-    }
-
-    /// Makes scores depend only on the documents whose key `take_key` accepts. It must accept no key
-    /// twice. A search may then omit the other documents. This visits every document.
-    pub fn restrict_statistics(&mut self, mut take_key: impl FnMut(u32) -> bool) {
-        self.tail.retain(|(key, _)| take_key(*key));
-        let create_subset =
-            |segment: &Arc<Segment>| Some(DocumentSubset::new(segment, &mut take_key));
-        self.subsets = self.segments.iter().map(create_subset).collect();
-    }
-
-    /// In each segment that has a document from `min_timestamp` or later, makes the statistics count
+    /// For a [live reader](super::TextIndex::open_live_reader). In each segment that has a document from `min_timestamp` or later, makes the statistics count
     /// only the documents that pass `is_visible` and are not in the tail. This visits every document
     /// of those segments.
     pub fn restrict_recent_segments(
@@ -84,12 +86,26 @@ impl TextReader {
         let mut tail_keys = Vec::from_iter(self.tail.iter().map(|(key, _)| *key));
         tail_keys.sort_unstable();
         let is_included = |key| is_visible(key) && tail_keys.binary_search(&key).is_err();
-        self.subsets.resize_with(self.segments.len(), || None);
         for (segment, subset) in self.segments.iter().zip(&mut self.subsets) {
             if is_recent(segment) {
-                *subset = Some(DocumentSubset::new(segment, is_included));
+                let is_excluded = |&ordinal: &u32| {
+                    segment
+                        .get_live_key(ordinal)
+                        .is_some_and(|key| !is_included(key))
+                };
+                let mut ordinals = std::mem::take(&mut subset.ordinals);
+                ordinals.extend((0..segment.get_document_count() as u32).filter(is_excluded));
+                *subset = DocumentSubset::from_exclusions(segment, ordinals);
             }
         }
+    }
+
+    /// Returns the number of postings of `terms` in the segments, which bounds the cost of a search.
+    pub fn count_postings(&self, terms: &TermSet) -> usize {
+        let hashes = hash_terms(self.hash_seed, terms);
+        let lists = (self.segments.iter())
+            .flat_map(|segment| hashes.iter().filter_map(|&hash| segment.find_list(hash)));
+        lists.map(|list| list.postings.len()).sum()
     }
 
     /// Returns an upper bound of the length of [`find_matches`](Self::find_matches), without
@@ -108,7 +124,7 @@ impl TextReader {
         let mut keys = Vec::from_iter(self.iter_tail_matches(&hashes));
         for (segment, lists) in self.iter_lists(&hashes) {
             let mut ordinals = Vec::with_capacity(lists[0].len());
-            Cursor::new(lists[0]).visit_range(0, END_ORDINAL, |ordinal, _| ordinals.push(ordinal));
+            lists[0].visit_ordinals(|block| ordinals.extend_from_slice(block));
             for &list in &lists[1..] {
                 let mut cursor = Cursor::new(list);
                 ordinals.retain(|&ordinal| cursor.seek(ordinal) == ordinal);
@@ -129,7 +145,9 @@ impl TextReader {
     /// Returns each segment that has all `hashes`, with their lists, shortest first.
     fn iter_lists(&self, hashes: &[u64]) -> impl Iterator<Item = (&Segment, Vec<PostingList<'_>>)> {
         self.segments.iter().filter_map(|segment| {
-            let lists = hashes.iter().map(|&hash| segment.find_list(hash));
+            let lists = hashes
+                .iter()
+                .map(|&hash| Some(segment.find_list(hash)?.postings));
             let mut lists: Vec<_> = lists.collect::<Option<_>>()?;
             lists.sort_unstable_by_key(PostingList::len);
             Some((&**segment, lists))

@@ -2,14 +2,15 @@
 
 use std::borrow::Borrow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytemuck::{Pod, Zeroable, cast_slice, pod_collect_to_vec};
 
 use super::Document;
 use super::bm25::ImpactFunction;
 use super::postings::{BLOCK_LENGTH, Block, Cursor, END_ORDINAL, Posting, PostingList};
-use super::reader::DocumentSubset;
+use super::removals::{Removals, Totals};
+use super::term_list::{ListCache, MIN_CACHED_BLOCKS, TermList};
 
 /// The mean number of terms between two entries of [`Segment::bucket_starts`].
 const TERMS_PER_BUCKET: usize = 2;
@@ -30,16 +31,13 @@ pub struct Segment {
     /// By ordinal.
     pub(super) keys: Vec<u32>,
     pub(super) lengths: Vec<u16>,
-    pub(super) total_length: u64,
-    /// The number of documents that have a term.
-    pub(super) nonempty_count: usize,
+    /// Of all documents, removed ones included.
+    pub(super) totals: Totals,
     /// When the newest document was written, or zero if every reader is at a later time.
     pub(super) max_timestamp: u64,
-    removed_bits: Vec<AtomicU64>,
-    removed_count: AtomicUsize,
-    /// The shares of the removed documents in `total_length` and in `nonempty_count`.
-    removed_length: AtomicU64,
-    removed_nonempty_count: AtomicUsize,
+    pub(super) removals: Removals,
+    /// Stands for the segment in the [locations](super::locations) of keys. Others rarely share it.
+    pub(super) tag: u8,
     /// Ascending by hash, and followed by a sentinel.
     terms: Vec<TermEntry>,
     /// For equal ranges of hashes, the index of the first term that is not below the range.
@@ -47,6 +45,10 @@ pub struct Segment {
     blocks: Vec<Block>,
     packed_postings: Vec<u8>,
     remainders: Vec<Posting>,
+    /// That of a list is at the index of its first block, divided by [`MIN_CACHED_BLOCKS`].
+    list_caches: Vec<ListCache>,
+    /// The size of the bitmaps in `list_caches`.
+    pub(super) bitmap_bytes: AtomicUsize,
 }
 
 /// The result of a merge, which lacks the removals from its inputs since it began.
@@ -60,13 +62,15 @@ pub(super) struct Merge<'a> {
 impl Merge<'_> {
     /// No removal may run during this call.
     pub fn apply_later_removals(self) -> Segment {
-        for (input, ordinal_map) in self.inputs.iter().zip(self.ordinal_maps) {
-            for (ordinal, new_ordinal) in (0..).zip(ordinal_map) {
-                if new_ordinal != END_ORDINAL && input.is_removed(ordinal) {
-                    self.output.remove_document(new_ordinal);
-                }
-            }
+        let mut ordinals = Vec::new();
+        for (input, ordinal_map) in self.inputs.iter().zip(&self.ordinal_maps) {
+            let removed_ordinals = input.removals.copy_log(0..input.removals.get_count());
+            let new_ordinals = removed_ordinals
+                .iter()
+                .map(|&old| ordinal_map[old as usize]);
+            ordinals.extend(new_ordinals.filter(|&ordinal| ordinal != END_ORDINAL));
         }
+        self.output.remove_documents(&ordinals);
         self.output
     }
 }
@@ -173,14 +177,13 @@ impl Segment {
 
     /// Removes the documents whose keys fail `is_retained`.
     pub fn retain_keys(&mut self, mut is_retained: impl FnMut(u32) -> bool) {
-        for ordinal in 0..self.keys.len() as u32 {
-            if self
-                .get_live_key(ordinal)
+        let is_dropped = |&ordinal: &u32| {
+            self.get_live_key(ordinal)
                 .is_some_and(|key| !is_retained(key))
-            {
-                self.remove_document(ordinal);
-            }
-        }
+        };
+        self.remove_documents(&Vec::from_iter(
+            (0..self.keys.len() as u32).filter(is_dropped),
+        ));
     }
 
     /// Returns the segment without its removed documents.
@@ -247,9 +250,8 @@ impl Segment {
         keys.shrink_to_fit();
         lengths.shrink_to_fit();
         Self {
-            total_length: lengths.iter().copied().map(u64::from).sum(),
-            nonempty_count: lengths.iter().filter(|&&length| length > 0).count(),
-            removed_bits: keys.chunks(64).map(|_| AtomicU64::new(0)).collect(),
+            totals: Totals::from_lengths(lengths.iter().copied()),
+            removals: Removals::new(keys.len()),
             keys,
             lengths,
             ..Self::default()
@@ -294,12 +296,14 @@ impl Segment {
         self.blocks.shrink_to_fit();
         self.packed_postings.shrink_to_fit();
         self.remainders.shrink_to_fit();
+        let cache_count = self.blocks.len() / MIN_CACHED_BLOCKS;
+        self.list_caches = Vec::from_iter((0..cache_count).map(|_| ListCache::default()));
         self
     }
 
     /// Returns the function from which the `max_impact` of lists and blocks was computed.
     pub(super) fn get_impact_function(&self) -> ImpactFunction {
-        ImpactFunction::new(self.total_length, self.nonempty_count)
+        ImpactFunction::new(self.totals)
     }
 
     #[inline]
@@ -319,11 +323,18 @@ impl Segment {
     }
 
     #[inline]
-    pub(super) fn find_list(&self, hash: u64) -> Option<PostingList<'_>> {
+    pub(super) fn find_list(&self, hash: u64) -> Option<TermList<'_>> {
         let bucket = find_bucket(hash, self.bucket_starts.len() - 1);
-        (self.bucket_starts[bucket] as usize..self.bucket_starts[bucket + 1] as usize)
-            .find(|&index| { self.terms[index].hash } == hash)
-            .map(|index| self.get_list(index))
+        let index = (self.bucket_starts[bucket] as usize..self.bucket_starts[bucket + 1] as usize)
+            .find(|&index| { self.terms[index].hash } == hash)?;
+        let postings = self.get_list(index);
+        let cache_index = self.terms[index].first_block as usize / MIN_CACHED_BLOCKS;
+        Some(TermList {
+            postings,
+            segment: self,
+            cache: (postings.blocks.len() >= MIN_CACHED_BLOCKS)
+                .then(|| &self.list_caches[cache_index]),
+        })
     }
 
     /// Returns the number of documents, removed ones included.
@@ -332,54 +343,40 @@ impl Segment {
     }
 
     pub(super) fn get_live_count(&self) -> usize {
-        self.keys.len() - self.removed_count.load(Ordering::Relaxed)
-    }
-
-    #[inline]
-    fn is_removed(&self, ordinal: u32) -> bool {
-        self.removed_bits[ordinal as usize / 64].load(Ordering::Acquire) >> (ordinal % 64) & 1 != 0
+        self.keys.len() - self.removals.get_count()
     }
 
     /// Returns the key of the document `ordinal`, if it exists and is not removed.
     #[inline]
     pub(super) fn get_live_key(&self, ordinal: u32) -> Option<u32> {
         let key = *self.keys.get(ordinal as usize)?;
-        (!self.is_removed(ordinal)).then_some(key)
+        (!self.removals.contains(ordinal)).then_some(key)
     }
 
-    pub(super) fn remove_document(&self, ordinal: u32) {
-        self.removed_bits[ordinal as usize / 64].fetch_or(1 << (ordinal % 64), Ordering::Release);
-        self.removed_count.fetch_add(1, Ordering::Relaxed);
-        let length = self.lengths[ordinal as usize];
-        self.removed_length
-            .fetch_add(length.into(), Ordering::Relaxed);
-        self.removed_nonempty_count
-            .fetch_add(usize::from(length > 0), Ordering::Relaxed);
+    pub(super) fn remove_documents(&self, ordinals: &[u32]) {
+        self.removals.insert_all(ordinals, &self.lengths);
     }
 
-    /// Returns the documents that are not removed. No removal may run during this call.
-    pub(super) fn copy_live_documents(&self) -> DocumentSubset {
-        let removed_bits = self.removed_bits.iter();
-        DocumentSubset {
-            excluded_bits: removed_bits
-                .map(|word| word.load(Ordering::Relaxed))
-                .collect(),
-            nonempty_count: self.nonempty_count
-                - self.removed_nonempty_count.load(Ordering::Relaxed),
-            total_length: self.total_length - self.removed_length.load(Ordering::Relaxed),
-        }
+    pub(super) fn compute_totals(&self, ordinals: &[u32]) -> Totals {
+        Totals::from_lengths(
+            ordinals
+                .iter()
+                .map(|&ordinal| self.lengths[ordinal as usize]),
+        )
     }
 
     /// Returns the size of the segment.
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&*self.keys)
             + size_of_val(&*self.lengths)
-            + size_of_val(&*self.removed_bits)
+            + self.removals.get_memory_bytes()
             + size_of_val(&*self.terms)
             + size_of_val(&*self.bucket_starts)
             + size_of_val(&*self.blocks)
             + size_of_val(&*self.packed_postings)
             + size_of_val(&*self.remainders)
+            + size_of_val(&*self.list_caches)
+            + self.bitmap_bytes.load(Ordering::Relaxed)
     }
 }
 

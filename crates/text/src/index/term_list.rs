@@ -1,0 +1,114 @@
+//! A posting list together with what searches have learned about it.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::Segment;
+use super::postings::{Cursor, PostingList, has_bit};
+use super::removals::Checkpoint;
+
+/// A list with this many blocks has a [`ListCache`]. A shorter one is decoded in about 2 µs.
+pub(super) const MIN_CACHED_BLOCKS: usize = 16;
+/// A list that has one in this many documents is *dense*. Its bitmap is at most twice its size.
+const DENSE_LIST_RATIO: usize = 16;
+/// Sorting and seeking an ordinal costs about as much as decoding and testing this many postings.
+const POSTINGS_PER_SOUGHT_ORDINAL: usize = 64;
+/// Testing a bit costs about as much as intersecting this many words of two bitmaps.
+const WORDS_PER_TESTED_BIT: usize = 4;
+
+/// Searches fill it on demand, so it costs a write nothing.
+#[derive(Default)]
+pub(super) struct ListCache {
+    /// The `removal_count` of a [`Checkpoint`] in the high half, and in the low half the number of the
+    /// list's documents in that checkpoint.
+    removed_count: AtomicU64,
+    /// The documents of a dense list, which a search can test without decoding a block.
+    bitmap: OnceLock<Box<[u64]>>,
+}
+
+/// The postings of one query term in one segment.
+#[derive(Clone, Copy)]
+pub(super) struct TermList<'a> {
+    pub postings: PostingList<'a>,
+    pub segment: &'a Segment,
+    pub cache: Option<&'a ListCache>,
+}
+
+impl<'a> TermList<'a> {
+    /// Returns the bitmap of a dense list.
+    pub fn load_bitmap(self) -> Option<&'a [u64]> {
+        let document_count = self.segment.get_document_count();
+        let is_dense = self.postings.len() * DENSE_LIST_RATIO >= document_count;
+        let cell = &self.cache.filter(|_| is_dense)?.bitmap;
+        // `get_or_init` would make a search wait for one with a lower priority.
+        if cell.get().is_none() {
+            let mut words = vec![0_u64; document_count.div_ceil(64)];
+            self.postings.visit_ordinals(|ordinals| {
+                for &ordinal in ordinals {
+                    words[ordinal as usize / 64] |= 1 << (ordinal % 64);
+                }
+            });
+            let byte_count = size_of_val(&*words);
+            if cell.set(words.into()).is_ok() {
+                (self.segment.bitmap_bytes).fetch_add(byte_count, Ordering::Relaxed);
+            }
+        }
+        cell.get().map(|words| &**words)
+    }
+
+    /// Returns how many of `ordinals` the list has. They must ascend, unless the list is dense.
+    pub fn count_members(self, ordinals: &[u32]) -> usize {
+        if ordinals.is_empty() {
+            return 0;
+        }
+        let mut count = 0;
+        match self.load_bitmap() {
+            Some(words) => {
+                (ordinals.iter()).for_each(|&ordinal| count += usize::from(has_bit(words, ordinal)))
+            }
+            None => Cursor::new(self.postings).visit_members(ordinals, |_, _| count += 1),
+        }
+        count
+    }
+
+    /// Returns how many documents of the list are in `checkpoint`.
+    pub fn count_removed(self, checkpoint: &Checkpoint) -> usize {
+        let position = checkpoint.removal_count;
+        let cached = (self.cache).map_or(0, |cache| cache.removed_count.load(Ordering::Relaxed));
+        let (cached_position, cached_count) = ((cached >> 32) as usize, cached as u32 as usize);
+        if position == cached_position {
+            return cached_count;
+        }
+        let range = position.min(cached_position)..position.max(cached_position);
+        let bitmap = self.load_bitmap();
+        let max_logged_count = bitmap
+            .map_or(self.postings.len() / POSTINGS_PER_SOUGHT_ORDINAL, |words| {
+                words.len() / WORDS_PER_TESTED_BIT
+            });
+        let mut count = 0;
+        if range.len() <= max_logged_count {
+            let mut ordinals = self.segment.removals.copy_log(range);
+            if bitmap.is_none() {
+                ordinals.sort_unstable();
+            }
+            let difference = self.count_members(&ordinals);
+            count = match position > cached_position {
+                true => cached_count + difference,
+                false => cached_count - difference,
+            };
+        } else if let Some(words) = bitmap {
+            count = checkpoint.count_common_bits(words);
+        } else {
+            self.postings.visit_ordinals(|ordinals| {
+                count += (ordinals.iter())
+                    .filter(|&&ordinal| checkpoint.contains(ordinal))
+                    .count();
+            });
+        }
+        if let Some(cache) = self.cache {
+            let value = (position as u64) << 32 | count as u64;
+            cache.removed_count.fetch_max(value, Ordering::Relaxed);
+        }
+        count
+    }
+}
