@@ -12,7 +12,7 @@ use uuid::Uuid;
 use crate::fixture::Fixture;
 use crate::{expect_success, get_current_binary, get_released_binary, post_request};
 
-const RELEASED_VERSIONS: [u32; 3] = [1, 2, 3];
+const RELEASED_VERSIONS: [u32; 4] = [1, 2, 3, 4];
 
 /// Asserts that searches find rows of `name` by their own vectors.
 async fn assert_rows_are_found(fixture: &Fixture, node: &Node, name: &str) -> Result<()> {
@@ -36,7 +36,7 @@ async fn a_single_node_loads_its_checkpoint_log_and_indexes() -> Result<()> {
     for version in RELEASED_VERSIONS {
         let mut fixture = Fixture::extract(version, "single").await?;
         // The second start reads what this build has made of the files. The first replaces the graph.
-        for rebuilt_count in [1_500.0, 0.0] {
+        for rebuilt_count in [if version < 4 { 1_500.0 } else { 0.0 }, 0.0] {
             fixture.start_nodes().await?;
             let node = &fixture.cluster.nodes[0];
             fixture.assert_rows(node).await?;
@@ -71,6 +71,34 @@ async fn replicas_keep_their_rows_and_send_them_to_an_emptied_one() -> Result<()
             write_rows(node, json!({"delete_filter": {"group": -1}})).await?;
         }
         fixture.cluster.check_logs()?;
+    }
+    Ok(())
+}
+
+/// In the fixtures, r0 and r1 have purged the entries that r2 lacks.
+#[tokio::test]
+async fn a_replica_behind_the_log_receives_the_rows() -> Result<()> {
+    for version in [3, 4] {
+        for is_r1_stopped in [false, true] {
+            let mut fixture = Fixture::extract(version, "lagging").await?;
+            if is_r1_stopped {
+                // The version cannot rise, and no quorum exists until r2 has the rows.
+                for index in [0, 2] {
+                    fixture.cluster.nodes[index].restart()?;
+                }
+                let node = &fixture.cluster.nodes[2];
+                fixture.assert_rows(node).await?;
+                assert_eq!(node.endpoint.get_status().await?["cluster_version"], version);
+            }
+            fixture.start_nodes().await?;
+            for node in &fixture.cluster.nodes {
+                fixture.assert_rows(node).await?;
+                write_rows(node, json!({"delete_filter": {"group": -1}})).await?;
+            }
+            let log = fixture.cluster.nodes[2].read_log();
+            assert!(log.contains("installed a checkpoint"), "{log}");
+            fixture.cluster.check_logs()?;
+        }
     }
     Ok(())
 }
