@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Lints and packs the package, then type-checks and runs the tests against the installed tarball.
 # The argument `lint` stops before the tests, and `test` then only runs them.
-# TIDEGATE_BINARY and TIDEGATE_RELEASED_BINARY name the server binaries; by default they are built
-# with Cargo. One test needs `chromium`.
+# TIDEGATE_BINARY names the server binary; by default it is built with Cargo.
+# One test needs `chromium`.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -25,7 +25,6 @@ if [ "${1:-}" != lint ]; then
         cargo build --quiet --workspace --bins
         TIDEGATE_BINARY="$(realpath "${CARGO_TARGET_DIR:-../../target}")/debug/tidegate"
     fi
-    TIDEGATE_RELEASED_BINARY="${TIDEGATE_RELEASED_BINARY:-$(../../.ci/build-released-binary)}"
-    export TIDEGATE_BINARY TIDEGATE_RELEASED_BINARY
+    export TIDEGATE_BINARY
     node --test --test-concurrency=1 --test-timeout=300000 --test-reporter=spec build/tests/*.test.js
 fi

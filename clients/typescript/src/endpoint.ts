@@ -100,11 +100,8 @@ export class Endpoint {
     let intervalMs = isHealthy ? HEALTHY_STATUS_INTERVAL_MS : UNHEALTHY_STATUS_INTERVAL_MS;
     if (isUrgent && !this.status) intervalMs = MIN_PROBE_INTERVAL_MS;
     this.#statusProbe.startIfDue(now, intervalMs, async (signal) => {
-      const requestStatus = (query: string): Promise<Outcome> =>
-        this.#exchangeMessages({ method: "GET", path: `/v1/status${query}`, signal });
-      let outcome = await requestStatus("?index_limit=0");
-      // During an upgrade, a node of release 0.3.0 refuses the parameter.
-      if (outcome.error?.code === "INVALID_ARGUMENT") outcome = await requestStatus("");
+      const path = "/v1/status?index_limit=0";
+      const outcome = await this.#exchangeMessages({ method: "GET", path, signal });
       if (outcome.error) {
         this.#recordFailure(outcome.error);
       } else if (Array.isArray(outcome.body.members) && Array.isArray(outcome.body.indexNodes)) {

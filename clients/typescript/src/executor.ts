@@ -36,11 +36,7 @@ export class Executor {
     );
     let token: string | undefined;
     try {
-      // A pinned request cannot fail over from a node of release 0.3.0, which takes one token.
-      const tokens = await this.#reduceTokens(
-        nodeId === undefined ? MAX_TOKENS_PER_REQUEST : 1,
-        deadline,
-      );
+      const tokens = await this.#reduceTokens(MAX_TOKENS_PER_REQUEST, deadline);
       const outcome = await new Call(this.#router, request, {
         tokens,
         deadline,

@@ -44,7 +44,6 @@ export class EncodedRequest {
     requestId: string | undefined,
   ): Pick<HttpRequest, "method" | "path" | "body"> {
     const { method, path } = this.#route;
-    // Release 0.3.0 accepts a single token only as a string.
     const options = {
       token: tokens.length > 1 ? tokens : tokens[0],
       timeout_ms: timeoutMs,

@@ -38,8 +38,7 @@ const PROXY_ERROR_CODES: Record<number, ErrorCode> = {
   429: "OVERLOADED",
 };
 
-/** `INVALID_ARGUMENT` for a valid request: a list of tokens sent to 0.3.0, or a failed upload. */
-const TOKEN_LIST_REFUSAL = /^(token: invalid type: sequence|query string: duplicate field `token`)/;
+/** `INVALID_ARGUMENT` for a valid request whose upload has failed. */
 const UPLOAD_FAILURE = /^request body (is incomplete|did not arrive)/;
 
 export class Transport {
@@ -104,18 +103,14 @@ function parseResponse(url: string, status: number, text: string): Outcome {
     if (status === 200 && ("token" in body || "nodeId" in body)) return { body };
     const detail = isObject(body.error) ? body.error : {};
     const code = ERROR_CODES.find((known) => known === detail.code);
-    if (code) return parseError(url, code, detail);
+    if (code) return parseError(code, detail);
   }
   const message = `${url} returned HTTP status ${status} with the body ${JSON.stringify(text.slice(0, 200))}`;
   return { error: new TidegateError(PROXY_ERROR_CODES[status] ?? "OUTCOME_UNKNOWN", message) };
 }
 
-function parseError(url: string, code: ErrorCode, detail: JsonObject): Failure {
+function parseError(code: ErrorCode, detail: JsonObject): Failure {
   const message = String(detail.message);
-  if (code === "INVALID_ARGUMENT" && TOKEN_LIST_REFUSAL.test(message)) {
-    const reason = `${url} cannot merge the tokens of overlapping requests; that needs release 0.4`;
-    return { error: new TidegateError("UNAVAILABLE", reason) };
-  }
   const isUploadFailure = code === "INVALID_ARGUMENT" && UPLOAD_FAILURE.test(message);
   const error = new TidegateError(isUploadFailure ? "UNAVAILABLE" : code, message);
   error.watermark = detail.watermark as string | undefined;

@@ -33,7 +33,6 @@ export interface TestNode {
 export interface ClusterOptions {
   replicaCount?: number;
   basePort?: number;
-  binary?: string;
   flags?: string[];
   environment?: Record<string, string>;
 }
@@ -41,9 +40,6 @@ export interface ClusterOptions {
 export function getEnvironmentVariable(name: string): string {
   return process.env[name] ?? assert.fail(`the environment variable ${name} is not set`);
 }
-
-/** Release 0.3.0 can panic at a shutdown. Only that release prints a thread id, in parentheses. */
-const KNOWN_PANIC = /\) panicked at .*\nA Tokio 1\.x context was found, but it is being shutdown/g;
 
 export class TestCluster {
   nodes: TestNode[] = [];
@@ -56,7 +52,7 @@ export class TestCluster {
     const cluster = new TestCluster();
     cluster.basePort = options.basePort ?? (await findFreeBasePort());
     const supervisor = cluster.#spawnProcess(
-      options.binary ?? getEnvironmentVariable("TIDEGATE_BINARY"),
+      getEnvironmentVariable("TIDEGATE_BINARY"),
       [
         "cluster",
         "up",
@@ -85,7 +81,7 @@ export class TestCluster {
       .filter((name) => name.endsWith(".log"))
       .map((name) => readFileSync(join(this.#directory, name), "utf8"));
     rmSync(this.#directory, { recursive: true, force: true });
-    for (const log of logs) assert.doesNotMatch(log.replace(KNOWN_PANIC, ""), /panicked at/);
+    for (const log of logs) assert.doesNotMatch(log, /panicked at/);
     for (const child of this.#processes) assert.notEqual(child.signalCode, "SIGABRT");
   }
 
@@ -109,7 +105,8 @@ export class TestCluster {
     await waitUntil(() => !existsSync(`/proc/${node.pid}`));
   }
 
-  async restartNode(node: TestNode, binary = node.command[0]): Promise<void> {
+  async restartNode(node: TestNode): Promise<void> {
+    const [binary] = node.command;
     node.pid =
       this.#spawnProcess(binary, node.command.slice(1)).pid ?? assert.fail(`cannot run ${binary}`);
     await this.waitForAllNodes();

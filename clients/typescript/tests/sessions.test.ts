@@ -5,7 +5,6 @@ import {
   createFixture,
   createRows,
   expectError,
-  getEnvironmentVariable,
   LONG_TIMEOUT,
   listIds,
   setFaults,
@@ -140,26 +139,4 @@ test("one corrupt token among many is reported", async () => {
   await expectError(session.openCollection(name).count({}, LONG_TIMEOUT), "INVALID_TOKEN");
   assert.throws(() => client.createSession("a".repeat(513)), { code: "INVALID_TOKEN" });
   assert.equal(await client.createSession("").getToken(), "");
-});
-
-test("overlapping requests work once one node of release 0.3.0 is upgraded", async (context) => {
-  const mixed = await TestCluster.start({
-    binary: getEnvironmentVariable("TIDEGATE_RELEASED_BINARY"),
-  });
-  context.after(() => mixed.stop());
-  const { notes } = await createFixture(mixed);
-  await upsertConcurrently(notes, 3);
-  await expectError(notes.count({}, { timeoutMs: 2000 }), "UNAVAILABLE", /needs release 0.4/);
-  const leader = await mixed.findLeader();
-  const [follower] = mixed.nodes.filter((node) => node !== leader);
-  await mixed.killNode(follower);
-  await mixed.restartNode(follower, getEnvironmentVariable("TIDEGATE_BINARY"));
-  for (const [rowCount, nodeId] of [
-    [4, undefined],
-    [5, leader.id],
-    [20, undefined],
-  ] as const) {
-    await upsertConcurrently(notes, rowCount);
-    assert.equal((await notes.count({}, { nodeId, ...LONG_TIMEOUT })).count, rowCount);
-  }
 });

@@ -23,17 +23,19 @@ pub enum ClusterVersion {
     V3 = 3,
     /// Release 0.4.
     V4 = 4,
+    /// Release 0.5.
+    V5 = 5,
 }
 
 impl ClusterVersion {
     /// The highest version that this build supports.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// The lowest version at which this build accepts writes, or peers of an earlier release.
-    pub const OLDEST_ACTIVE: Self = Self::V3;
+    pub const OLDEST_ACTIVE: Self = Self::V4;
 
     /// What an operator must do with a cluster below [`Self::OLDEST_ACTIVE`].
-    pub const MIGRATION_INSTRUCTION: &str = "a rolling upgrade needs cluster version 3; from an \
+    pub const MIGRATION_INSTRUCTION: &str = "a rolling upgrade needs cluster version 4; from an \
         earlier version, stop all nodes and start all of them with the new binary";
 
     /// The metadata key whose value is the version's number, as a little-endian `u32`.
@@ -51,6 +53,7 @@ impl ClusterVersion {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(UnsupportedVersion(number)),
         }
     }

@@ -128,12 +128,6 @@ impl Filter {
         parser::parse_filter(json, version).map(Self::new)
     }
 
-    /// Parses the filter of a read in a cluster at `version`, so that it selects the rows that a
-    /// delete would. Reads have had the meaning of version 3 since version 1.
-    pub fn parse_for_read(json: &str, version: ClusterVersion) -> Result<Self> {
-        Self::parse_at_version(json, version.max(ClusterVersion::V3))
-    }
-
     /// Parses a result of [`GroupAttribute::format_filter`] that is not empty.
     pub fn parse_group_filter(json: &str) -> Result<Self> {
         parser::parse_group_filter(json).map(Self::new)

@@ -44,7 +44,9 @@ fn each_cluster_version_keeps_its_operators() {
             ClusterVersion::V1 | ClusterVersion::V2 | ClusterVersion::V3 => {
                 "$and $eq $exists $gt $gte $in $lt $lte $ne $nin $not $or"
             }
-            ClusterVersion::V4 => "$and $eq $exists $gt $gte $in $lt $lte $match $ne $nin $not $or",
+            ClusterVersion::V4 | ClusterVersion::V5 => {
+                "$and $eq $exists $gt $gte $in $lt $lte $match $ne $nin $not $or"
+            }
         };
         assert_eq!(
             list_accepted_operators(version),

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
-use tidegate_core::{ClusterVersion, Timestamp};
 use tokio::time::Instant;
 
 use crate::config::{Member, ReplicaId, format_node_id};
@@ -19,10 +18,7 @@ use crate::consensus::{Consensus, make_heartbeat};
 use crate::context::Context;
 use crate::raft_types::{AppendRequest, LogId, Vote};
 use crate::state_machine::SnapshotData;
-use crate::transfer::{
-    DownloadDirectory, DownloadRetries, Receiver, download_checkpoint, install_snapshot,
-    remove_download,
-};
+use crate::transfer::{Receiver, install_snapshot, remove_download};
 use crate::transport::{Lane, Peer, PeerError, Request, RequestError, Response};
 use crate::wal::MAX_READ_BYTES;
 
@@ -110,7 +106,6 @@ pub(crate) fn is_interruption(error: &io::Error) -> bool {
 /// Catches up whenever a leader asks for it.
 pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) {
     let mut targets = consensus.catch_up_target.subscribe();
-    let (directory, mut retries) = (DownloadDirectory::new(context), DownloadRetries::default());
     let mut receiver = Receiver::load(context).await;
     // The leader repeats its request until this node has caught up.
     while targets.changed().await.is_ok() {
@@ -119,12 +114,7 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
             discard_download(context, &mut receiver).await;
             continue;
         }
-        let (started_at, download) = (Instant::now(), directory.find_partial_download().await);
-        let rate_limit = context.config.transfer_bytes_per_second;
-        let preferred = download
-            .filter(|&download| retries.should_keep_source(download, rate_limit))
-            .map(|download| download.source)
-            .or(receiver.get_preferred_source());
+        let (started_at, preferred) = (Instant::now(), receiver.get_preferred_source());
         let leader = targets
             .borrow()
             .map(|target| target.vote.leader_id.voted_for);
@@ -141,7 +131,7 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
             .entry(source.replica)
             .and_modify(|count| *count += u32::from(preferred != Some(source.replica)))
             .or_insert(1);
-        let result = catch_up_from(context, consensus, &source, &mut receiver, &mut retries).await;
+        let result = catch_up_from(context, consensus, &source, &mut receiver).await;
         *context.transfer_progress.lock() = None;
         let Err(error) = result else {
             context.source_attempts.lock().remove(&source.replica);
@@ -158,9 +148,6 @@ pub(crate) async fn run_catch_up(context: &Arc<Context>, consensus: &Consensus) 
         targets.mark_unchanged();
         tokio::time::sleep(RETRY_INTERVAL).await;
         receiver.record_failure(&error, started_at.elapsed());
-        if let Some(current) = directory.find_partial_download().await {
-            retries.record_failure(&error, started_at.elapsed(), download, current);
-        }
     }
 }
 
@@ -216,7 +203,6 @@ async fn catch_up_from(
     consensus: &Consensus,
     source: &Member,
     receiver: &mut Receiver,
-    retries: &mut DownloadRetries,
 ) -> io::Result<()> {
     let peer = Peer::from_member(context, source);
     let get_target = || *consensus.catch_up_target.borrow();
@@ -234,7 +220,7 @@ async fn catch_up_from(
                 };
                 matched
             }
-            _ => transfer_state(context, consensus, source, receiver, retries).await?,
+            _ => transfer_state(context, consensus, source, receiver).await?,
         };
     }
     Ok(())
@@ -246,20 +232,9 @@ async fn transfer_state(
     consensus: &Consensus,
     source: &Member,
     receiver: &mut Receiver,
-    retries: &mut DownloadRetries,
 ) -> io::Result<Option<LogId>> {
-    let ((offer_vote, state, base), data) = if context.required_version.get() >= ClusterVersion::V4
-    {
-        let fetch = receiver.fetch_difference(context, consensus, source);
-        (Box::pin(fetch).await?, SnapshotData::Difference)
-    } else {
-        let download = download_checkpoint(context, source, consensus.get_committed(), retries);
-        let (vote, state) = download.await?;
-        (
-            (vote, state, Timestamp::ZERO),
-            SnapshotData::Files(context.get_download_directory()),
-        )
-    };
+    let fetch = receiver.fetch_difference(context, consensus, source);
+    let (offer_vote, state, base) = Box::pin(fetch).await?;
     let log_id = state.last_applied;
     // The leader may have changed during the download.
     let vote = match *consensus.catch_up_target.borrow() {
@@ -270,7 +245,14 @@ async fn transfer_state(
         .check_checkpoint(context, vote, log_id, &state.epoch_starts)
         .await
         .map_err(io::Error::other)?;
-    install_snapshot(context, consensus, vote, state.into_snapshot(data), base).await?;
+    install_snapshot(
+        context,
+        consensus,
+        vote,
+        state.into_snapshot(SnapshotData::Difference),
+        base,
+    )
+    .await?;
     tracing::info!(
         source = format_node_id(source.replica),
         "installed a checkpoint"

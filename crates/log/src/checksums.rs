@@ -28,7 +28,7 @@ use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
+use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_store::{ChecksumHistory, ChecksumSample, Store, StoreWriter};
 use tokio::sync::Notify;
 
@@ -87,8 +87,6 @@ pub(crate) struct Checksums {
     /// Mirrors `markers` and `dispute_scopes`, for the read path.
     disputed_rows: ArcSwap<DisputedRows>,
     empty_start_id: AtomicU64,
-    /// Whether the last checkpoint to be installed had other rows than it was saved with.
-    pub(crate) has_refused_checkpoint: AtomicBool,
     /// Signals that a majority without this divergent node has just reported intact data.
     replacement_confirmed: Notify,
 }
@@ -133,7 +131,7 @@ impl Checksums {
         });
         // The process may have stopped between an installation and the save of its marker.
         if self.is_unverified() {
-            self.mark_copied(store.get_applied_timestamp(), store.get_cluster_version());
+            self.mark_copied(store.get_applied_timestamp());
         }
         if has_load_mismatch {
             tracing::error!(
@@ -156,10 +154,8 @@ impl Checksums {
     }
 
     /// Records that the stored results through `timestamp` are a peer's.
-    pub(crate) fn mark_copied(&self, timestamp: Timestamp, version: ClusterVersion) {
-        if version >= ClusterVersion::V4 {
-            self.update_markers(|markers| markers.copied_through = Some(timestamp));
-        }
+    pub(crate) fn mark_copied(&self, timestamp: Timestamp) {
+        self.update_markers(|markers| markers.copied_through = Some(timestamp));
     }
 
     /// Returns whether a stored result at `timestamp` may have come by a state transfer.
@@ -169,11 +165,6 @@ impl Checksums {
 
     pub(crate) fn has_load_mismatch(&self) -> bool {
         self.markers.lock().has_load_mismatch
-    }
-
-    /// Returns whether a file of this node's checkpoint may have other rows despite valid CRCs.
-    pub(crate) fn may_have_damaged_files(&self) -> bool {
-        self.is_divergent() || self.has_refused_checkpoint.load(Ordering::Relaxed)
     }
 
     pub(crate) fn is_unverified(&self) -> bool {

@@ -101,7 +101,7 @@ pub struct LogConfig {
     pub transfer_bytes_per_second: u64,
     /// Makes the leader send large entries into each zone once, instead of to every follower.
     pub is_zone_relay_enabled: bool,
-    /// The highest version of a cluster that this node founds. Tests of earlier protocols lower it.
+    /// The highest version of a cluster that this node founds. Tests of a migration lower it.
     pub max_founding_version: ClusterVersion,
 }
 

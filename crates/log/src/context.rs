@@ -39,7 +39,7 @@ use crate::replication::{FragmentStore, ReplicationRouter};
 use crate::required_version::RequiredVersion;
 use crate::service;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
-use crate::transfer::{CheckpointLeases, Leases, LoggedMembership};
+use crate::transfer::{Leases, LoggedMembership};
 use crate::transport::{
     Connection, Lane, Peer, PeerError, PeerPool, PeerTls, Request, RequestError, Response, Runtimes,
 };
@@ -99,7 +99,6 @@ pub(crate) struct Context {
     pub(crate) pacer: Pacer,
     /// Signals that this follower has flushed entries and is about to acknowledge them.
     pub(crate) entries_flushed: Notify,
-    pub(crate) checkpoint_leases: CheckpointLeases,
     pub(crate) leases: Leases,
     /// Held while the download is applied or removed.
     pub(crate) download_lock: Mutex<()>,
@@ -168,7 +167,6 @@ impl Context {
             record_file: open_record_file(&config),
             pacer: Pacer::default(),
             entries_flushed: Notify::new(),
-            checkpoint_leases: CheckpointLeases::default(),
             leases: Leases::default(),
             download_lock: Mutex::default(),
             source_attempts: Mutex::default(),

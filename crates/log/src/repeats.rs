@@ -21,7 +21,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tidegate_core::command::Operation;
 use tidegate_core::command::staged::StagedAction;
-use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Timestamp};
+use tidegate_core::{Command, Error, ErrorCode, Timestamp};
 use tidegate_store::{RequestState, Store, StoredOutcome};
 
 use crate::batch::{CommandBatch, CommandBatchBuilder};
@@ -119,22 +119,20 @@ pub(crate) async fn confirm_results(
     repeats.retain(|&index, _| {
         !matches!(&results[index], Err(error) if error.code == ErrorCode::RequestExpired)
     });
-    if context.required_version.get() >= ClusterVersion::V4 {
-        let mut outcomes = collect_outcomes(context, &repeats).await.into_iter();
-        repeats.retain(|&index, repeat| {
-            let confirmed = outcomes.next().flatten();
-            match confirmed {
-                Some(outcome) => repeat.outcome = outcome,
-                None => {
-                    results[index] = Err(Error::outcome_unknown(
-                        "no quorum of the replicas confirms the first result of this request_id; \
+    let mut outcomes = collect_outcomes(context, &repeats).await.into_iter();
+    repeats.retain(|&index, repeat| {
+        let confirmed = outcomes.next().flatten();
+        match confirmed {
+            Some(outcome) => repeat.outcome = outcome,
+            None => {
+                results[index] = Err(Error::outcome_unknown(
+                    "no quorum of the replicas confirms the first result of this request_id; \
                      the write may have been applied",
-                    ))
-                }
+                ))
             }
-            confirmed.is_some()
-        });
-    }
+        }
+        confirmed.is_some()
+    });
     let create_error = || Error::outcome_unknown("the leader stopped before the result was known");
     let consensus = context.consensus.load_full().ok_or_else(create_error)?;
     let results = consensus.applier.run_blocking(move |applier| {

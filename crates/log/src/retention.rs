@@ -46,9 +46,6 @@ pub(crate) async fn run_retention(context: &Context, consensus: &Consensus) {
         tokio::time::sleep(interval.clamp(MIN_CHECK_INTERVAL, CHECK_INTERVAL)).await;
         context.fragments.remove_expired();
         context.leases.remove_expired(Instant::now());
-        context
-            .checkpoint_leases
-            .expire(&context.store, Instant::now());
         if let Err(error) = truncate_log(context, consensus).await {
             tracing::warn!(%error, "cannot write a checkpoint; the log grows until one succeeds");
             tokio::time::sleep(FAILURE_DELAY).await;

@@ -32,9 +32,7 @@ enum Content {
 impl Content {
     fn from_request(request: &Request) -> Option<Self> {
         match request {
-            Request::FetchCheckpointOffer
-            | Request::FetchChunk(_)
-            | Request::Difference(
+            Request::Difference(
                 DifferenceRequest::OpenLease { .. }
                 | DifferenceRequest::FetchHeader { .. }
                 | DifferenceRequest::FetchPage { .. },
@@ -183,9 +181,6 @@ pub(crate) async fn handle_request(
         Request::Difference(request) => {
             Response::Difference(transfer::serve_request(context, &consensus, request).await?)
         }
-        Request::FetchCheckpointOffer => {
-            Response::CheckpointOffer(transfer::offer_checkpoint(context, &consensus)?)
-        }
         Request::FetchChecksums => report_checksums(context)?,
         Request::FetchOutcomes(request) => report_outcomes(context, &consensus, request).await?,
         Request::FetchFreeMemory => Response::FreeMemory(context.health.get_free_memory_bytes()),
@@ -200,9 +195,6 @@ pub(crate) async fn handle_request(
         Request::CountCollections => {
             confirm_commit(context, &consensus, true).await?;
             Response::CollectionCount(context.store.pin_latest().count_tables())
-        }
-        Request::FetchChunk(request) => {
-            Response::Chunk(transfer::read_chunk(context, request).await?)
         }
     };
     // The request may have waited.

@@ -1,10 +1,9 @@
 //! Applies committed entries to the row store, whose checkpoints serve as Raft's snapshots.
 
 use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{fs, io};
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{ApplyResponder, EntryResponder, RaftStateMachine};
@@ -44,8 +43,6 @@ pub(crate) enum SnapshotData {
     Local,
     /// In the store and the complete spool.
     Difference,
-    /// In the downloaded checkpoint in this directory.
-    Files(PathBuf),
 }
 
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
@@ -417,7 +414,7 @@ impl Applier {
             let recovered_timestamp = store.get_applied_timestamp();
             // A leader appends a later timestamp only after the version entry has committed.
             let has_terms = store
-                .get_current_version_timestamp()
+                .get_version_timestamp(ClusterVersion::V4)
                 .is_some_and(|timestamp| timestamp < recovered_timestamp);
             let last_entry = previous.as_ref().filter(|_| has_terms);
             state.epoch_starts.push(EpochStart {
@@ -576,42 +573,7 @@ impl Applier {
             state.publish_history(context);
         }
         (context.deletion_history.lock()).record_unknown_deletions(timestamp);
-        context
-            .checksums
-            .mark_copied(timestamp, context.required_version.get());
-    }
-
-    /// Replaces all state with the checkpoint in `directory`. The directory is removed, so that a
-    /// damaged download is not resumed.
-    fn install_checkpoint(&self, generation: u64, directory: &Path) -> io::Result<()> {
-        let _checkpoint_guard = self.checkpoint_lock.lock();
-        let mut inner = self.inner.lock();
-        self.check_generation(generation)?;
-        let Context {
-            checksums, store, ..
-        } = &*self.context;
-        let mut may_have_copy = checksums.is_unverified();
-        // The marker precedes the verification, because a start finishes an interrupted installation.
-        checksums.mark_unverified(store)?;
-        let installed = inner.writer.install_verified_checkpoint(
-            directory,
-            |log_state, loaded| {
-                let result = ReplicatedLog::verify_checkpoint_rows(log_state, loaded);
-                checksums
-                    .has_refused_checkpoint
-                    .store(result.is_err(), Ordering::Relaxed);
-                result.inspect(|()| may_have_copy = true)
-            },
-            |checkpoint| self.announce_copy(checkpoint.timestamp, &checkpoint.log_state),
-        );
-        if let Err(error) = fs::remove_dir_all(directory) {
-            tracing::debug!(%error, ?directory, "cannot remove the download directory");
-        } else if !may_have_copy {
-            checksums.clear_unverified(store);
-        }
-        inner.state = AppliedState::decode(&installed.map_err(io::Error::other)?.log_state)?;
-        checksums.clear_load_mismatch(store);
-        Ok(())
+        context.checksums.mark_copied(timestamp);
     }
 }
 
@@ -707,9 +669,6 @@ impl RaftStateMachine<Types> for StateMachine {
             match data {
                 SnapshotData::Local => Err(io::Error::other("the snapshot has no rows")),
                 SnapshotData::Difference => applier.install_difference(generation),
-                SnapshotData::Files(directory) => {
-                    applier.install_checkpoint(generation, &directory)
-                }
             }?;
             // Raft continues after `expected`, and would otherwise skip or repeat entries.
             match applier.inner.lock().state.last_applied {
@@ -740,6 +699,9 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use tidegate_store::difference::Spool;
     use tidegate_store::{ChangeBatch, ChangeListener, StoreOptions};
 
     use super::*;
@@ -843,59 +805,23 @@ mod tests {
         assert_eq!(applier.get_last_applied(), Some(make_log_id(2, 0)));
     }
 
-    #[tokio::test]
-    async fn a_checkpoint_whose_rows_lack_its_checksum_is_not_installed() {
-        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [source, applier] = directories
-            .each_ref()
-            .map(|root| create_applier(root.path()));
-        let other_checksum = Checksum {
-            rows: 1,
-            ..Checksum::default()
-        };
-        let log_state = (
-            STATE_FORMAT_VERSION,
-            AppliedState::default(),
-            other_checksum,
-        );
-        let log_state = postcard::to_stdvec(&log_state).unwrap();
-        source
-            .inner
-            .lock()
-            .writer
-            .write_checkpoint(log_state)
-            .unwrap();
-        let Context {
-            checksums, store, ..
-        } = &*applier.context;
-        checksums.load_markers(store, true).unwrap();
-
-        let result = applier.install_checkpoint(0, &directories[0].path().join("rows"));
-        assert!(result.unwrap_err().to_string().contains("were saved with"));
-        assert!(store.get_checkpoint().is_none());
-        assert!(checksums.has_refused_checkpoint.load(Ordering::Relaxed));
-        assert!(
-            !directories[1]
-                .path()
-                .join("rows/checksum-unverified")
-                .exists()
-        );
-        assert!(
-            directories[1]
-                .path()
-                .join("rows/checksum-load-mismatch")
-                .exists()
-        );
+    /// Gives `receiver` the complete spool that replaces its state with that of `source`.
+    fn spool_state(source: &Applier, receiver: &Applier) {
+        let state = source.pin_source_state(Timestamp::ZERO).unwrap();
+        let directory = receiver.context.get_download_directory();
+        Spool::write_difference(&directory, &state, &receiver.context.store).unwrap();
     }
 
     /// Records the applied epoch when a checkpoint's rows become visible.
     struct EpochRecorder(Arc<Context>, Mutex<Option<u32>>);
 
     impl ChangeListener for EpochRecorder {
-        fn on_changes(&self, _: &ChangeBatch) {}
+        fn on_changes(&self, _: &ChangeBatch) {
+            self.on_reset();
+        }
 
         fn on_reset(&self) {
-            *self.1.lock() = Some(self.0.identity.get_applied_epoch());
+            (self.1.lock()).get_or_insert(self.0.identity.get_applied_epoch());
         }
     }
 
@@ -909,13 +835,11 @@ mod tests {
         apply_tick(&mut machine, get_first_term(7), 0)
             .await
             .unwrap();
-        source.write_checkpoint().unwrap();
+        spool_state(&source, &applier);
 
         let recorder = Arc::new(EpochRecorder(applier.context.clone(), Mutex::default()));
         let _subscription = applier.context.store.subscribe(recorder.clone());
-        applier
-            .install_checkpoint(0, &directories[0].path().join("rows"))
-            .unwrap();
+        applier.install_difference(0).unwrap();
         assert_eq!(*recorder.1.lock(), Some(7));
     }
 
@@ -936,8 +860,9 @@ mod tests {
         for index in 0..=2 {
             apply_tick(&mut successor, 1, index).await.unwrap();
         }
+        spool_state(&source, &applier);
         let state = get_checkpoint_state(&source.context.store).unwrap();
-        let stale = state.into_snapshot(SnapshotData::Files(directories[0].path().join("rows")));
+        let stale = state.into_snapshot(SnapshotData::Difference);
         let result = stopped.install_snapshot(&stale.meta, stale.snapshot).await;
         assert_eq!(applier.context.store.get_applied_timestamp(), Timestamp(2));
         assert!(result.is_err());

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use tidegate_core::{ClusterVersion, Error, Result};
+use tidegate_core::{Error, Result};
 use tidegate_filter::{Filter, MAX_FILTER_BYTES, estimate_parsed_bytes};
 
 use crate::response_memory::{MEMORY_SHARE_BYTES, MIN_CHARGED_BYTES, RETRY_AFTER_MS};
@@ -48,8 +48,7 @@ impl Drop for Reservation {
 
 struct SharedFilter {
     text: Arc<str>,
-    /// It has two entries only during an upgrade.
-    results: Mutex<BTreeMap<ClusterVersion, Result<Filter>>>,
+    result: OnceLock<Result<Filter>>,
     _reservation: Reservation,
 }
 
@@ -62,7 +61,7 @@ impl SharedFilter {
         let filter = Arc::new(Self {
             _reservation: Reservation::acquire(parsed_bytes)?,
             text: text.into(),
-            results: Mutex::default(),
+            result: OnceLock::new(),
         });
         filters.insert(Arc::clone(&filter.text), Arc::downgrade(&filter));
         Ok(filter)
@@ -122,20 +121,15 @@ impl FilterCharge {
     }
 }
 
-/// Like [`Filter::parse_for_read`], for a text that a [`FilterCharge`] covers.
-pub(crate) fn parse_charged_filter(text: &str, version: ClusterVersion) -> Result<Filter> {
-    let parse = || Filter::parse_for_read(text, version);
+/// Like [`Filter::parse`], for a text that a [`FilterCharge`] covers.
+pub(crate) fn parse_charged_filter(text: &str) -> Result<Filter> {
+    let parse = || Filter::parse(text);
     let find_shared = || SHARED_FILTERS.lock().get(text)?.upgrade();
     match (text.len() >= MIN_SHARED_TEXT_BYTES)
         .then(find_shared)
         .flatten()
     {
-        Some(shared) => shared
-            .results
-            .lock()
-            .entry(version)
-            .or_insert_with(parse)
-            .clone(),
+        Some(shared) => shared.result.get_or_init(parse).clone(),
         None => parse(),
     }
 }
@@ -155,8 +149,7 @@ mod tests {
         assert!(remainder.is_ok());
 
         let other_charge = FilterCharge::admit([&*first]).unwrap();
-        let filters =
-            [(); 2].map(|()| parse_charged_filter(&first, ClusterVersion::CURRENT).unwrap());
+        let filters = [(); 2].map(|()| parse_charged_filter(&first).unwrap());
         assert!(std::ptr::eq(
             filters[0].get_expression(),
             filters[1].get_expression()

@@ -4,7 +4,7 @@ use prost::Message;
 use tidegate_core::command::{API_KEY_PREFIX, Operation};
 use tidegate_core::limits::{MAX_KEY_COLLECTIONS, MAX_KEY_NAME_BYTES};
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
-use tidegate_core::{ClusterVersion, Command, Error, Result};
+use tidegate_core::{Command, Error, Result};
 use tidegate_filter::Scope;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{
@@ -119,7 +119,7 @@ impl LogWrite for DeleteKeyRequest {
 impl LocalRead for ListKeysRequest {
     type Parsed = ();
 
-    fn parse(&self, _: ClusterVersion) -> Result<()> {
+    fn parse(&self) -> Result<()> {
         Ok(())
     }
 
@@ -146,7 +146,7 @@ impl LocalRead for ListKeysRequest {
 impl LocalRead for FindKeyRequest {
     type Parsed = ();
 
-    fn parse(&self, _: ClusterVersion) -> Result<()> {
+    fn parse(&self) -> Result<()> {
         Ok(())
     }
 

@@ -17,7 +17,6 @@ use tokio::time::Instant;
 use crate::NodeConfig;
 use crate::gate::GateSource;
 use crate::quarantine::{move_log_and_rows, resume_pending_move};
-use crate::reads::VersionTimestamp;
 use crate::repair::Repairs;
 use crate::space::{Volumes, measure_memory};
 
@@ -33,7 +32,6 @@ pub(crate) struct Replica {
     pub(crate) repairs: Arc<Repairs>,
     /// Whether this replica, after it was ready, has fallen behind a bulk load together with most others.
     pub(crate) has_shared_backlog: Arc<AtomicBool>,
-    pub(crate) version_timestamp: Arc<VersionTimestamp>,
 }
 
 impl Replica {
@@ -77,7 +75,6 @@ impl Replica {
             engine,
             repairs,
             has_shared_backlog: Arc::default(),
-            version_timestamp: Arc::default(),
         })
     }
 
@@ -218,13 +215,6 @@ impl GateSource for Replica {
 
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp> {
         self.log.get_freshness_floor(max_staleness)
-    }
-
-    fn get_version_floor(&self) -> Option<Timestamp> {
-        match self.log.get_cluster_version() {
-            ClusterVersion::CURRENT => self.get_version_timestamp(),
-            _ => Some(Timestamp::ZERO),
-        }
     }
 
     async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use tidegate_core::command::RowChanges;
-use tidegate_core::{ClusterVersion, Command, RELEASE_VERSION};
+use tidegate_core::{ClusterVersion, Command, RELEASE_VERSION, Timestamp};
 
 use crate::catalog::Catalog;
 use crate::{Snapshot, Store};
@@ -59,11 +59,12 @@ impl Store {
         self.pin_latest().get_cluster_version()
     }
 
-    /// Returns when the log recorded [`ClusterVersion::CURRENT`], if it has. It takes a short lock.
-    pub fn get_current_version_timestamp(&self) -> Option<tidegate_core::Timestamp> {
+    /// Returns when the log recorded its cluster version, if that is at least `minimum`. It takes a
+    /// short lock.
+    pub fn get_version_timestamp(&self, minimum: ClusterVersion) -> Option<Timestamp> {
         let snapshot = self.pin_latest();
         let entry = snapshot.get_metadata(ClusterVersion::METADATA_KEY)?;
-        (snapshot.get_cluster_version() == ClusterVersion::CURRENT).then_some(entry.timestamp)
+        (snapshot.get_cluster_version() >= minimum).then_some(entry.timestamp)
     }
 }
 

@@ -356,14 +356,10 @@ pub fn check_log_files(directory: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Ignores the panic of release 0.3.0 at a shutdown with open connections. Only that release prints
-/// a thread id, in parentheses.
 fn check_no_panic(node_id: &str, log: &str) -> Result<()> {
     for (line, message) in log.lines().zip(log.lines().skip(1).chain([""])) {
-        let is_known = line.contains(") panicked at")
-            && message == "A Tokio 1.x context was found, but it is being shutdown.";
         ensure!(
-            is_known || !line.contains("panicked at"),
+            !line.contains("panicked at"),
             "node {node_id} panicked:\n{line}\n{message}"
         );
     }
@@ -374,24 +370,5 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         let result = self.stop();
         debug_assert!(result.is_ok() || std::thread::panicking(), "{result:?}");
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_shutdown_panic_of_the_previous_release_is_ignored() {
-        let message = "A Tokio 1.x context was found, but it is being shutdown.";
-        let known = format!("thread 'io-0' (12) panicked at entry.rs:534:9:\n{message}\n");
-        check_no_panic("r0", &known).unwrap();
-        for other in [
-            &format!("thread 'io-0' panicked at entry.rs:534:9:\n{message}\n"),
-            "thread 'io-0' (12) panicked at lib.rs:1:1:\nassertion failed\n",
-            "thread 'io-0' panicked at lib.rs:1:1:",
-        ] {
-            check_no_panic("r0", &format!("{known}{other}")).unwrap_err();
-        }
     }
 }

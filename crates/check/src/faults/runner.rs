@@ -172,10 +172,7 @@ impl Runner {
         let mut round_count = 0;
         let mut faults = self.schedule.faults.clone();
         if let Some(binary) = new_binary {
-            // Release 0.3.0 cannot inject this fault.
-            (self.schedule.faults).retain(|&fault| fault != Fault::DiskStall);
             self.upgrade_nodes(binary).await?;
-            self.schedule.faults.clone_from(&faults);
         }
         self.workload.require_current_version();
         while round_count < faults.len() || self.start.elapsed() < self.schedule.minimum_duration {

@@ -68,11 +68,7 @@ fn encode_mutation(
                 dimension: request.dimension as u32,
                 metric: format!("{metric:?}").to_lowercase(),
                 vector_type: String::new(),
-                text_attributes: if request.has_text_index {
-                    list_text_attributes(false)
-                } else {
-                    Vec::new()
-                },
+                text_attributes: list_text_attributes(false),
                 options,
             })
         }

@@ -165,10 +165,7 @@ fn encode_mutation(
     match mutation {
         Mutation::Create(metric) => {
             let mut body = json!({"dimension": request.dimension, "metric": metric});
-            body["text_attributes"] = request
-                .has_text_index
-                .then(|| list_text_attributes(false))
-                .into();
+            body["text_attributes"] = list_text_attributes(false).into();
             (Method::PUT, "", body)
         }
         &Mutation::SetTextAttributes(is_reversed) => (

@@ -40,8 +40,6 @@ pub struct Request<'request> {
     pub collection: &'request str,
     /// The dimension of the collection.
     pub dimension: usize,
-    /// Whether the collection is created with `text_attributes`.
-    pub has_text_index: bool,
     /// The session token.
     pub token: Option<&'request str>,
     /// The operation.

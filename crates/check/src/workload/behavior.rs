@@ -80,9 +80,7 @@ impl Step {
             sends_token: rng.random_bool(0.85),
             uses_alias: false,
         };
-        caller.uses_alias = context.recorder.uses_version_4
-            && caller.collection != VOLATILE_COLLECTION
-            && rng.random_bool(0.1);
+        caller.uses_alias = caller.collection != VOLATILE_COLLECTION && rng.random_bool(0.1);
         Self {
             context,
             rng,
@@ -106,15 +104,12 @@ impl Step {
         } else if self.rng.random_bool(REBUILDS_PER_SECOND / rate) {
             let rebuild = Mutation::RebuildIndex(self.rng.random());
             let _ = self.retry_write(Uuid::now_v7(), &rebuild).await;
-        } else if self.context.recorder.uses_version_4
-            && self.rng.random_bool(TEXT_REBUILDS_PER_SECOND / rate)
-        {
+        } else if self.rng.random_bool(TEXT_REBUILDS_PER_SECOND / rate) {
             let mutation = Mutation::SetTextAttributes(self.rng.random());
             let _ = self.retry_write(Uuid::now_v7(), &mutation).await;
-        } else if self.context.recorder.uses_version_4
-            && self
-                .rng
-                .random_bool((ALIAS_CHANGES_PER_SECOND / rate).min(0.05))
+        } else if self
+            .rng
+            .random_bool((ALIAS_CHANGES_PER_SECOND / rate).min(0.05))
         {
             self.change_alias().await;
         } else if self.rng.random_bool(DUMPS_PER_SECOND / rate) {
@@ -132,10 +127,9 @@ impl Step {
         }
     }
 
-    /// Gives half of the filters a nested path, once the cluster version has them.
+    /// Gives half of the filters a nested path.
     fn nest_filter(&mut self, filter: &mut Option<Filter>) {
-        let version = self.context.recorder.get_version(Uuid::max());
-        if filter.is_some() && version >= ClusterVersion::V4 && self.rng.random() {
+        if filter.is_some() && self.rng.random() {
             *filter = filter.map(Filter::to_nested);
         }
     }
@@ -147,13 +141,11 @@ impl Step {
         for search in query.list_searches_mut() {
             self.nest_filter(&mut search.filter);
         }
-        if self.context.recorder.uses_version_4 {
-            add_text_to_query(&mut query, &mut self.rng);
-            for search in query.list_searches_mut() {
-                if search.score_threshold.is_none() && self.rng.random_bool(0.08) {
-                    let group_by = GroupBy::ALL[self.rng.random_range(0..GroupBy::ALL.len())];
-                    search.grouping = Some((group_by, self.rng.random_range(1..4)));
-                }
+        add_text_to_query(&mut query, &mut self.rng);
+        for search in query.list_searches_mut() {
+            if search.score_threshold.is_none() && self.rng.random_bool(0.08) {
+                let group_by = GroupBy::ALL[self.rng.random_range(0..GroupBy::ALL.len())];
+                search.grouping = Some((group_by, self.rng.random_range(1..4)));
             }
         }
         let route = self.context.recorder.choose_route(&mut self.rng);
@@ -232,9 +224,7 @@ impl Step {
         let keys = generator.draw_keys(collection, &mut self.rng);
         let previous_version = generator.get_latest_version(collection, keys[0]);
         let mut changes = generator.draw_changes(collection, &keys, &mut self.rng);
-        if context.recorder.uses_version_4 {
-            add_text_to_changes(&mut changes, &mut self.rng);
-        }
+        add_text_to_changes(&mut changes, &mut self.rng);
         self.nest_filter(&mut changes.delete_filter);
         self.nest_filter(&mut changes.delete_if);
         let new_version = changes
@@ -244,7 +234,7 @@ impl Step {
         if self.rng.random_bool(0.15) {
             changes.conditions = self.read_conditions(&keys).await;
         }
-        if context.recorder.uses_version_4 && self.rng.random_bool(0.06) {
+        if self.rng.random_bool(0.06) {
             let (caller, other) = (
                 self.caller,
                 self.rng.random_range(0..STABLE_COLLECTION_COUNT),

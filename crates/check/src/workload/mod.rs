@@ -84,11 +84,9 @@ impl Workload {
     /// Creates and fills the collections through `endpoints`, then starts the load.
     pub async fn start(options: WorkloadOptions, endpoints: Vec<Arc<Endpoint>>) -> Result<Self> {
         ensure!(!endpoints.is_empty(), "the workload needs at least one URL");
-        let mut context = Context::new(options)?;
+        let context = Context::new(options)?;
         context.recorder.set_endpoints(endpoints).await;
         detect_version(&context).await;
-        context.recorder.uses_version_4 =
-            context.recorder.get_version(Uuid::max()) >= ClusterVersion::V4;
         let context = Arc::new(context);
         for collection in 0..STABLE_COLLECTION_COUNT {
             load_collection(&context, collection).await?;

@@ -78,8 +78,6 @@ pub(super) struct Recorder {
     targets: RwLock<Vec<Arc<Target>>>,
     /// The cluster version of the oldest release among the nodes, from each request id on.
     versions: RwLock<Vec<(Uuid, ClusterVersion)>>,
-    /// Whether the cluster has had text search, groups and aliases since the start of the workload.
-    pub uses_version_4: bool,
     sessions: Vec<Mutex<SessionState>>,
     operations: Mutex<Vec<Operation>>,
     /// Times are read from the monotonic clock and offset to Unix time once.
@@ -94,7 +92,6 @@ impl Recorder {
         Ok(Self {
             sessions: (0..options.sessions).map(|_| Mutex::default()).collect(),
             versions: RwLock::default(),
-            uses_version_4: false,
             options,
             targets: RwLock::default(),
             operations: Mutex::default(),
@@ -239,7 +236,6 @@ impl Recorder {
     ) -> Result<Answer, Failure> {
         let timeout_ms = options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS);
         let body = RequestBody::Read(&options, &query);
-        let do_own_rows_win_ties = self.get_version(Uuid::now_v7()) >= ClusterVersion::V4;
         let attempt = self.send_request(caller, route, body, timeout_ms).await;
         let result = match &attempt.reply {
             Ok(reply) => decode_answer(&query, reply),
@@ -252,7 +248,7 @@ impl Recorder {
                 .token
                 .iter()
                 .flat_map(SessionToken::iter_own_rows);
-            search.named_rows = do_own_rows_win_ties.then(|| named_rows.map(|key| key.0).collect());
+            search.named_rows = Some(named_rows.map(|key| key.0).collect());
             self.answered_search_count
                 .fetch_add(result.is_ok().into(), Ordering::Relaxed);
         }
@@ -289,7 +285,6 @@ impl Recorder {
         let token = sent.token.as_ref().map(SessionToken::encode);
         let request = Request {
             collection: &self.options.format_collection_name(caller.get_name()),
-            has_text_index: self.uses_version_4,
             dimension: self.options.dimension,
             token: token.as_deref(),
             body,

@@ -53,7 +53,7 @@ async fn assert_only_kept_row(node: &Node) -> Result<()> {
 }
 
 /// Starts the stopped `receiver` and `other`, and tells `receiver` to proceed without `missing`.
-async fn proceed_without(
+pub async fn proceed_without(
     cluster: &mut LocalCluster,
     [receiver, other, missing]: [usize; 3],
 ) -> Result<()> {

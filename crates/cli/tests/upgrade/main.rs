@@ -2,13 +2,10 @@
 
 mod fixture;
 mod forced_recovery;
-mod hub_rows;
 mod later_releases;
 mod migration;
-mod nested_paths;
 mod rolling;
 mod stored_data;
-mod text;
 mod version_skew;
 
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! Below cluster version 3, all nodes must run this build, and their rows are compared first.
+//! Below cluster version 4, all nodes must run this build. Below version 3, their rows are compared first.
 
 use std::time::Duration;
 
@@ -99,6 +99,7 @@ async fn a_peer_of_an_earlier_release_is_refused_with_the_instruction() -> Resul
         b"\x050.2.0\x02\0\0",
         b"\x050.3.0\x03\0\0",
         b"\x050.4.0\x04\0\0",
+        b"\x050.5.0\x05\0\0",
     ];
     for (max_version, trailer) in (1..).zip(trailers) {
         // The required version, the replica, the lane and the length of the URL.
@@ -109,12 +110,12 @@ async fn a_peer_of_an_earlier_release_is_refused_with_the_instruction() -> Resul
         stream.write_u8(PEER_PREAMBLE).await?;
         stream.write_u32(greeting.len() as u32).await?;
         stream.write_all(&greeting).await?;
-        assert_eq!(stream.read_u32().await.is_ok(), max_version == 4);
+        assert_eq!(stream.read_u32().await.is_ok(), max_version == 5);
     }
     wait_until("a warning for each refused release", async || {
         let log = node.read_log();
         ensure!(
-            log.matches("refusing a peer: a rolling upgrade").count() == 3,
+            log.matches("refusing a peer: a rolling upgrade").count() == 4,
             "{log}"
         );
         Ok(())

@@ -10,6 +10,7 @@ use tidegate_check::transport::Method;
 use uuid::Uuid;
 
 use crate::fixture::Fixture;
+use crate::forced_recovery::proceed_without;
 use crate::{expect_success, get_current_binary, get_released_binary, post_request};
 
 const RELEASED_VERSIONS: [u32; 4] = [1, 2, 3, 4];
@@ -79,26 +80,37 @@ async fn replicas_keep_their_rows_and_send_them_to_an_emptied_one() -> Result<()
 #[tokio::test]
 async fn a_replica_behind_the_log_receives_the_rows() -> Result<()> {
     for version in [3, 4] {
-        for is_r1_stopped in [false, true] {
-            let mut fixture = Fixture::extract(version, "lagging").await?;
-            if is_r1_stopped {
-                // The version cannot rise, and no quorum exists until r2 has the rows.
-                for index in [0, 2] {
-                    fixture.cluster.nodes[index].restart()?;
-                }
-                let node = &fixture.cluster.nodes[2];
-                fixture.assert_rows(node).await?;
-                assert_eq!(node.endpoint.get_status().await?["cluster_version"], version);
-            }
-            fixture.start_nodes().await?;
-            for node in &fixture.cluster.nodes {
-                fixture.assert_rows(node).await?;
-                write_rows(node, json!({"delete_filter": {"group": -1}})).await?;
-            }
-            let log = fixture.cluster.nodes[2].read_log();
-            assert!(log.contains("installed a checkpoint"), "{log}");
-            fixture.cluster.check_logs()?;
+        let mut fixture = Fixture::extract(version, "lagging").await?;
+        fixture.start_nodes().await?;
+        for node in &fixture.cluster.nodes {
+            fixture.assert_rows(node).await?;
+            write_rows(node, json!({"delete_filter": {"group": -1}})).await?;
         }
+        let log = fixture.cluster.nodes[2].read_log();
+        assert!(log.contains("installed a checkpoint"), "{log}");
+        fixture.cluster.check_logs()?;
+    }
+    Ok(())
+}
+
+/// Without r1 the version cannot rise, and no entry commits until r2 has the rows.
+#[tokio::test]
+async fn a_replica_behind_the_log_receives_the_rows_before_the_version_rises() -> Result<()> {
+    for version in [3, 4] {
+        let mut fixture = Fixture::extract(version, "lagging").await?;
+        proceed_without(&mut fixture.cluster, [0, 2, 1]).await?;
+        let node = &fixture.cluster.nodes[2];
+        let read = json!({"consistency": "strong", "on_lag": "wait"});
+        let token = post_request(node, "later", "count", read).await?["token"].take();
+        fixture
+            .compare_rows(node, &token, &["commit_timestamp"])
+            .await?;
+        assert_eq!(
+            node.endpoint.get_status().await?["cluster_version"],
+            version
+        );
+        assert!(node.read_log().contains("installed a checkpoint"));
+        fixture.cluster.check_logs()?;
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use tidegate_check::wait::{PROGRESS_TIMEOUT, wait_until};
 use tidegate_core::{ClusterVersion, RELEASE_VERSION};
 use tokio::time::sleep;
 
-use crate::{expect_success, get_current_binary, get_released_binary, post_request, send_request};
+use crate::{expect_success, get_current_binary, get_released_binary};
 
 /// Many times what it takes to raise the version or to join. A correct cluster does neither.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
@@ -212,34 +212,4 @@ async fn the_released_build_installs_a_checkpoint_of_this_one() -> Result<()> {
     let response = expect_success(&cluster.nodes[2], Method::POST, "notes/count", read).await?;
     assert_eq!(response["count"], 1);
     cluster.check_logs()
-}
-
-#[tokio::test]
-#[ignore = "needs the released binary"]
-async fn a_delete_that_only_the_released_build_accepts_has_one_result() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let options = ClusterOptions::new(get_released_binary(), 3);
-    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
-    cluster.restart_with_binary(0, get_current_binary()).await?;
-    let (current, released) = (&cluster.nodes[0], &cluster.nodes[1]);
-    let settings = json!({"dimension": 2, "metric": "l2"});
-    expect_success(current, Method::PUT, "notes", settings).await?;
-    let create_delete = || {
-        let filter = json!({"$or": [{"a": 1}, {"a": {"$ne": 1}}]});
-        json!({"delete_filter": filter, "request_id": uuid::Uuid::now_v7().to_string()})
-    };
-    let applied = create_delete();
-    let first = post_request(released, "notes", "write", applied.clone()).await?;
-    let repeat = post_request(current, "notes", "write", applied).await?;
-    assert_eq!(repeat["commit_timestamp"], first["commit_timestamp"]);
-
-    let refused = create_delete();
-    for (node, code) in [
-        (current, "INVALID_ARGUMENT"),
-        (released, "FAILED_PRECONDITION"),
-    ] {
-        let reply = send_request(node, Method::POST, "notes/write", refused.clone()).await?;
-        assert_eq!(reply.get_error_code(), Some(code), "{reply:?}");
-    }
-    Ok(())
 }

@@ -22,7 +22,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
-use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
+use tidegate_core::{CollectionId, Timestamp};
 use tidegate_store::file::{TEMPORARY_SUFFIX, create_directory, sync_directory};
 use tidegate_store::{Slot, Snapshot, TableView};
 
@@ -238,13 +238,7 @@ impl ImageFiles {
                 saved.header.is_none() && self.header_path.exists()
             }
         };
-        // Until version 4 the node can return to release 0.3.0, which would never purge the parts.
-        let may_roll_back = || {
-            (request.pin_snapshot)()
-                .is_ok_and(|snapshot| snapshot.get_cluster_version() == ClusterVersion::V3)
-        };
-        let is_saved =
-            may_save && is_due && !may_roll_back() && self.attempt_save(index, request, saved);
+        let is_saved = may_save && is_due && self.attempt_save(index, request, saved);
         match (request.reason, &saved.header) {
             (SaveReason::Purge, None) => self.remove_files()?,
             (SaveReason::Purge, Some(header)) => self.retain_parts(&header.part_ids)?,

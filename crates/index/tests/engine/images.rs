@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidegate_core::command::{MetadataUpdate, Operation};
-use tidegate_core::{ClusterVersion, IndexKind, Metric, Timestamp};
+use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Filter;
 
 use crate::fixture::*;
@@ -260,33 +259,4 @@ fn a_purge_of_a_few_rows_rewrites_only_their_parts() {
     fixture.write(&[], &[7_001]);
     change_rows(&mut fixture, &mut model, 100, rng);
     check_rows(&fixture, &model);
-}
-
-/// Release 0.3.0 would never purge these files, and a node can return to it at that version.
-#[test]
-fn no_image_is_saved_at_cluster_version_3() {
-    let (mut fixture, mut model) = (
-        Fixture::new(IndexKind::default(), Metric::Cosine),
-        Model::new(),
-    );
-    let mut expected_timestamp = Timestamp::ZERO;
-    for version in [ClusterVersion::V3, ClusterVersion::V4] {
-        expected_timestamp = fixture.apply(Operation::SetMetadata(MetadataUpdate {
-            key: ClusterVersion::METADATA_KEY,
-            expected_timestamp,
-            value: Some(&version.to_number().to_le_bytes()),
-        }));
-        change_rows(
-            &mut fixture,
-            &mut model,
-            5_000,
-            &mut StdRng::seed_from_u64(1),
-        );
-        fixture.wait_until_indexed();
-        let directory = fixture.close();
-        let has_parts =
-            (read_images(&directory).keys()).any(|path| path.extension() == Some("part".as_ref()));
-        assert_eq!(has_parts, version == ClusterVersion::V4);
-        fixture = Fixture::open(directory);
-    }
 }

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use tidegate_core::ClusterVersion;
 
 use super::call_peer;
 use crate::config::ReplicaId;
@@ -17,7 +18,8 @@ use crate::transport::{Request, Response};
 /// Marks the rows of a directory below cluster version 3 as uncompared. It must return before the
 /// version can rise, and it blocks.
 pub(crate) fn mark_uncompared_rows(context: &Context) -> io::Result<()> {
-    if !(context.required_version.is_stored() && context.is_migrating()) {
+    let version = &context.required_version;
+    if !(version.is_stored() && version.get() < ClusterVersion::V3 && context.is_migrating()) {
         return Ok(());
     }
     let checksums = &context.checksums;

@@ -1,17 +1,14 @@
 //! State transfer: gives a replica that is behind the log the state of a peer.
 //!
-//! From cluster version 4 the receiver fetches a [difference](tidegate_store::difference). One
+//! The receiver fetches a [difference](tidegate_store::difference). One
 //! [`source`] leases its state at one entry, and lists its rows. The [`receiver`] spools the missing
 //! ones in `log/download`, from that source and from other followers ([`fetcher`]). Raft then
 //! treats the complete spool as a snapshot ([`installation`]).
-//!
-//! Below that version a peer may run release 0.3, so the receiver copies the source's [`files`].
 //!
 //! See `journal/decisions/rows/state-transfer.md`.
 
 mod base;
 mod fetcher;
-mod files;
 mod installation;
 mod receiver;
 mod repair;
@@ -26,10 +23,6 @@ use tidegate_scheduler::WorkClass;
 use tokio::time::sleep;
 
 pub(crate) use self::base::install_snapshot;
-pub(crate) use self::files::{
-    CheckpointLeases, CheckpointOffer, ChunkRequest, DownloadDirectory, DownloadRetries,
-    download_checkpoint, offer_checkpoint, read_chunk,
-};
 pub(crate) use self::installation::{encode_incomplete_state, strip_incomplete_tag};
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::repair::{LoggedMembership, is_only_voter};

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tidegate_core::{ClusterVersion, Timestamp};
+use tidegate_core::Timestamp;
 use tidegate_store::difference::{DAMAGED_VERSION_MESSAGE, VersionId, find_live_version};
 use tidegate_store::{VersionContent, VersionSource};
 
@@ -122,11 +122,6 @@ async fn fetch_from_peers(
     id: &str,
     timestamp: Timestamp,
 ) -> io::Result<VersionContent> {
-    if context.required_version.get() < ClusterVersion::V4 {
-        return Err(io::Error::other(
-            "the node has no peer at cluster version 4",
-        ));
-    }
     let mut responses = FuturesUnordered::from_iter(members.iter().map(|member| async move {
         let request = DifferenceRequest::FetchLiveVersion(version);
         let rows = fetch_bytes(&Peer::from_member(context, member), request).await?;

@@ -29,7 +29,11 @@ use crate::raft_types::{
 use crate::rejoin::{LogPosition, MemberReport, RecordId, RecordReport, Waiver, get_epoch};
 use crate::repeats::{OutcomeRequest, OutcomeVote};
 use crate::replication::{Fragment, FragmentRequest, RelayedAppend, StripedAppend};
-use crate::transfer::{CheckpointOffer, ChunkRequest, DifferenceRequest, DifferenceResponse};
+use crate::transfer::{DifferenceRequest, DifferenceResponse};
+
+/// Keeps the index of a variant that no supported release sends. It has no value, so decoding fails.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Reserved {}
 
 /// The kind of traffic on a connection. Each has its own, so bulk data never delays a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,8 +122,8 @@ pub(crate) enum Request {
     FetchEntries {
         after: Option<LogId>,
     },
-    FetchCheckpointOffer,
-    FetchChunk(ChunkRequest),
+    FetchCheckpointOffer(Reserved),
+    FetchChunk(Reserved),
     FetchChecksums,
     Ping,
     StripedAppend(StripedAppend),
@@ -223,7 +227,6 @@ impl Message for Result<Response, RequestError> {
             Ok(Response::HigherVote(vote)) => vote,
             Ok(Response::Vote(response)) => &response.vote,
             Ok(Response::Entries(Some(request))) => &request.vote,
-            Ok(Response::CheckpointOffer(offer)) => &offer.vote,
             Ok(Response::Difference(DifferenceResponse::Offer(offer))) => &offer.vote,
             _ => return None,
         };
@@ -290,7 +293,7 @@ pub(crate) enum Response {
     Done,
     /// `None` if the node does not retain the requested entries.
     Entries(Option<AppendRequest>),
-    CheckpointOffer(CheckpointOffer),
+    CheckpointOffer(Reserved),
     Chunk(Bytes),
     Relayed(Vec<Entry>),
     Committed {

@@ -598,49 +598,6 @@ async fn a_state_transfer_restores_an_old_row_that_the_receiver_has_lost() {
 }
 
 #[tokio::test]
-async fn a_state_transfer_does_not_reuse_an_own_file_with_other_rows() {
-    /// XOR with this multiple of the generator polynomial changes no CRC-32, and keeps text ASCII.
-    const MASK: &str = "100000100110000010001110110110111";
-    let cluster = Cluster::start(3, select_file_transfer).await;
-    let [source, damaged, other] = list_nodes(&cluster).await;
-    damaged.stop();
-    // Each checkpoint would rewrite a file with under 1 MiB of live rows.
-    let ids = Vec::from_iter((0..500).map(|index| format!("{index:z>40}")));
-    let attributes = format!(r#"{{"text":"{}"}}"#, "x".repeat(4000));
-    let upserts = ids
-        .iter()
-        .map(|id| Upsert::new(id, &[1.0; DIMENSION], &attributes));
-    let write = Write {
-        upserts: upserts.collect(),
-        deletes: Default::default(),
-    };
-    source.commit(encode_command(Operation::Write(write))).await;
-    truncate_logs([source, other]).await;
-    block_link(other, damaged);
-    damaged.start();
-    wait_until("the state transfer", || damaged.has_row("other")).await;
-    shut_down(damaged).await;
-
-    let checkpoint = source.get_running().unwrap().store.get_checkpoint();
-    let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
-    let file_name = &files.max_by_key(|file| file.size).unwrap().name;
-    let path = damaged.directory.join("rows").join(file_name);
-    let mut content = std::fs::read(&path).unwrap();
-    let id = ids[0].as_bytes();
-    let offset = content.windows(id.len()).position(|bytes| bytes == id);
-    for (byte, digit) in content[offset.unwrap()..].iter_mut().zip(MASK.bytes()) {
-        *byte ^= digit - b'0';
-    }
-    std::fs::write(path, content).unwrap();
-    source.upsert("later").await;
-    truncate_logs([source, other]).await;
-    damaged.start();
-    assert_eq!(get_state(damaged), ChecksumMismatch);
-    wait_until("the second state transfer", || damaged.has_row("later")).await;
-    assert!(damaged.has_row(&ids[0]));
-}
-
-#[tokio::test]
 async fn a_load_mismatch_of_the_mismatched_peer_does_not_let_a_damaged_replica_send_its_rows() {
     let cluster = start_cluster().await;
     let [source, mismatched, lagging] = list_nodes(&cluster).await;

@@ -382,8 +382,8 @@ async fn a_slow_clock_after_a_restart_does_not_validate_lost_tokens() {
 
 #[tokio::test]
 async fn a_recovered_log_without_a_committed_version_4_validates_no_lost_token() {
-    for version_limit in [3, 4] {
-        let cluster = Cluster::start(3, select_file_transfer).await;
+    for version_limit in [3, 4, 5] {
+        let cluster = Cluster::start(3, select_version_3).await;
         let order = cluster.order_by_leadership().await;
         let [deposed, emptied, missing] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
         deposed.upsert("kept").await;

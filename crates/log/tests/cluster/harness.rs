@@ -319,8 +319,8 @@ impl Cluster {
     }
 }
 
-/// Makes state transfers copy files, as during an upgrade from release 0.3.
-pub fn select_file_transfer(config: &mut LogConfig) {
+/// Founds the cluster at a version from which it must migrate.
+pub fn select_version_3(config: &mut LogConfig) {
     config.max_founding_version = tidegate_core::ClusterVersion::V3;
 }
 

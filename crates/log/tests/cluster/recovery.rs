@@ -319,35 +319,6 @@ async fn state_transfer_finishes_although_more_than_the_retention_is_written_mea
 }
 
 #[tokio::test]
-async fn state_transfer_moves_on_from_a_source_with_a_damaged_checkpoint() {
-    let cluster = Cluster::start(3, |config| {
-        limit_retention(config);
-        select_file_transfer(config);
-    })
-    .await;
-    let order = cluster.order_by_leadership().await;
-    let [leader, source, laggard] = [0, 1, 2].map(|rank| &cluster.nodes[order[rank]]);
-    laggard.stop();
-    write_past_retention(&cluster, leader).await;
-    let checkpoint = source
-        .get_running()
-        .unwrap()
-        .store
-        .get_checkpoint()
-        .unwrap();
-    let largest_file = checkpoint
-        .files
-        .iter()
-        .max_by_key(|file| file.size)
-        .unwrap();
-    let mut bytes = fs::read(&largest_file.path).unwrap();
-    bytes[1000] ^= 1;
-    fs::write(&largest_file.path, bytes).unwrap();
-    laggard.start();
-    cluster.wait_until_converged().await;
-}
-
-#[tokio::test]
 async fn a_node_recovers_from_damage_to_its_log_or_the_loss_of_either_directory() {
     let cluster = Cluster::start(3, limit_retention).await;
     let (writer, victim) = (&cluster.nodes[0], &cluster.nodes[1]);

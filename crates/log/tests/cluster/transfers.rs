@@ -1,7 +1,5 @@
 //! Interrupted state transfers, and the log that is kept for members that are silent.
 
-use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -105,8 +103,8 @@ async fn a_transfer_finishes_although_every_connection_is_reset_before_its_end()
 }
 
 #[tokio::test]
-async fn a_copy_of_files_finishes_although_every_connection_is_reset_before_its_end() {
-    transfer_through_resetting_proxies(select_file_transfer).await;
+async fn a_transfer_at_version_3_finishes_although_every_connection_is_reset_before_its_end() {
+    transfer_through_resetting_proxies(select_version_3).await;
 }
 
 async fn transfer_through_resetting_proxies(configure: fn(&mut LogConfig)) {
@@ -162,27 +160,6 @@ async fn a_restarted_receiver_keeps_its_fetched_rows_with_the_same_source_and_wi
         cluster.nodes[receiver].start();
         cluster.wait_until_converged().await;
     }
-}
-
-#[tokio::test]
-async fn a_restarted_receiver_keeps_its_files_although_it_would_choose_another_source() {
-    let mut cluster = Cluster::start(3, select_file_transfer).await;
-    let [_, follower, receiver] = prepare_transfer(&cluster).await;
-    block_link(&cluster.nodes[follower], &cluster.nodes[receiver]);
-    start_download(&mut cluster.nodes[receiver], STALLED_BYTES_PER_SECOND, 0).await;
-    let entries = fs::read_dir(cluster.nodes[receiver].config.directory.join("download")).unwrap();
-    let files = entries.filter_map(|entry| File::open(entry.ok()?.path()).ok());
-    let file = files
-        .max_by_key(|file| file.metadata().unwrap().len())
-        .unwrap();
-    cluster.nodes[receiver].stop();
-    cluster.nodes[follower].block_peers([]);
-    cluster.nodes[receiver].start();
-    cluster.wait_until_converged().await;
-    assert!(
-        file.metadata().unwrap().nlink() > 0,
-        "the file was discarded"
-    );
 }
 
 #[tokio::test]

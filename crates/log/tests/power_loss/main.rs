@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidegate_core::ErrorCode;
-use tidegate_log::{LogConfig, RecoveryCause};
+use tidegate_log::LogConfig;
 use tidegate_store::{Store, StoreOptions};
 
 use crate::disk::{DiskImage, DiskRecorder, IS_SYNC_FAILING, is_first_page_cached};
@@ -125,7 +125,7 @@ async fn a_single_node_detects_a_lost_log_tail_after_a_power_loss() {
 
 #[tokio::test]
 async fn an_installation_leaves_the_old_rows_or_the_new_ones_with_their_marker() {
-    let (mut cluster, recorders) = start_three_nodes(select_file_transfer).await;
+    let (mut cluster, recorders) = start_three_nodes(|_| {}).await;
     cluster.nodes[2].stop();
     let timestamp = cluster.nodes[0].upsert("row").await;
     cluster.wait_until_converged().await;
@@ -223,84 +223,6 @@ async fn a_transfer_leaves_the_old_rows_or_finishes_without_a_peer_after_a_power
             cluster.wait_until_converged().await;
         }
     }
-}
-
-#[tokio::test]
-async fn a_download_keeps_its_complete_files_and_resumes_after_a_power_loss() {
-    const DOWNLOAD_PATH: &str = "log/download";
-    let (mut cluster, recorders) = start_three_nodes(select_file_transfer).await;
-    cluster.nodes[2].stop();
-    let ids = Vec::from_iter((0..3000).map(|index| index.to_string()));
-    let timestamp = cluster.nodes[0].commit(encode_write(&ids, &[])).await;
-    cluster.wait_until_converged().await;
-    for node in &cluster.nodes[..2] {
-        purge_log(node).await;
-    }
-    recorders[2].take_images();
-    cluster.nodes[2].start();
-    cluster.wait_until_converged().await;
-    let mut images = recorders[2].take_images();
-    drop(recorders);
-    // A power loss can also keep the length of a file, and only the start of its content.
-    let (image, path) = images
-        .iter()
-        .find_map(|image| {
-            let is_complete = |path: &&PathBuf| {
-                path.starts_with(DOWNLOAD_PATH) && path.extension() == Some("rows".as_ref())
-            };
-            Some((image, image.0.keys().find(is_complete)?))
-        })
-        .unwrap();
-    let mut torn_image = image.clone();
-    let mut content = torn_image.0.remove(path).unwrap().to_vec();
-    content[400 << 10..].fill(0);
-    torn_image
-        .0
-        .insert(path.with_extension("rows.tmp"), content.into());
-    images.push(torn_image);
-
-    let (mut row_file_states, mut installing_count) = (Vec::new(), 0);
-    for image in images {
-        let find_row_file = |directory: &str| {
-            let is_match = |path: &Path| {
-                path.starts_with(directory) && path.to_string_lossy().contains(".rows")
-            };
-            image.0.clone().into_iter().find(|(path, _)| is_match(path))
-        };
-        let node = &mut cluster.nodes[2];
-        restore_image(node, &image);
-        let rows = Store::open(&node.directory.join("rows"), StoreOptions::default()).unwrap();
-        if rows.0.get_applied_timestamp() >= timestamp {
-            continue;
-        }
-        drop(rows);
-        let downloaded_file = find_row_file(DOWNLOAD_PATH);
-        if let Some((_, content)) = find_row_file("rows") {
-            installing_count += 1;
-            assert!(
-                downloaded_file
-                    .as_ref()
-                    .is_some_and(|file| file.1 == content)
-            );
-        }
-        if !row_file_states.contains(&downloaded_file) {
-            row_file_states.push(downloaded_file);
-            node.start();
-            let log = node.get_log();
-            wait_until("the rejoin", || {
-                let cause = log.get_status().recovery_cause;
-                assert!(
-                    !matches!(cause, Some(RecoveryCause::StorageFailure(_))),
-                    "{cause:?}"
-                );
-                cause.is_none()
-            })
-            .await;
-            cluster.wait_until_converged().await;
-        }
-    }
-    // Absent, empty, torn and complete.
-    assert!(row_file_states.len() >= 4 && installing_count > 0);
 }
 
 #[tokio::test]

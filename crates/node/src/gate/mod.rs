@@ -70,12 +70,6 @@ pub trait GateSource: Sync {
     /// Returns the lowest timestamp that is proven to be at most `max_staleness` old.
     fn get_freshness_floor(&self, max_staleness: Duration) -> Option<Timestamp>;
 
-    /// Returns the lowest timestamp at which a filter has the meaning of the cluster version that the
-    /// replica reports, or `None` until the replica has applied the entry that records that version.
-    fn get_version_floor(&self) -> Option<Timestamp> {
-        Some(Timestamp::ZERO)
-    }
-
     /// Returns a timestamp that covers every write acknowledged before the call, or an error by
     /// `deadline`.
     fn confirm_commit_timestamp(
@@ -108,8 +102,6 @@ enum NotReadyReason {
     UnknownToken,
     /// No quorum has confirmed a commit timestamp recently enough.
     Unconfirmed,
-    /// The replica reports a cluster version that it has not applied.
-    UnappliedVersion,
     /// The indexes are behind, or are being rebuilt.
     Behind {
         watermark: Watermark,
@@ -218,12 +210,6 @@ impl<S: GateSource> Gate<S> {
             return Ok(Err(NotReadyReason::Unconfirmed));
         };
         required = required.max(floor);
-        if requirements.has_filter {
-            let Some(version_floor) = self.source.get_version_floor() else {
-                return Ok(Err(NotReadyReason::UnappliedVersion));
-            };
-            required = required.max(version_floor);
-        }
         let (view, watermark) = match open_view(required) {
             Ok(opened) => opened,
             Err(watermark) => {
@@ -422,9 +408,6 @@ impl<S: GateSource> Gate<S> {
         let cause = match reason {
             NotReadyReason::UnknownToken => {
                 "this node has not reached the token's cluster or epoch".to_owned()
-            }
-            NotReadyReason::UnappliedVersion => {
-                "this node has not applied the cluster version, which filters depend on".to_owned()
             }
             NotReadyReason::Unconfirmed if requirements.is_strong => {
                 "no quorum confirmed the commit position for a strong read".to_owned()

@@ -20,8 +20,6 @@ pub struct ReadRequirements {
     pub(crate) timeout: Duration,
     /// Whether the caller chose `timeout`, which then also ends a read that is running.
     pub(crate) is_deadline_strict: bool,
-    /// Whether the read has a filter, whose meaning depends on the cluster version.
-    pub(crate) has_filter: bool,
 }
 
 impl ReadRequirements {
@@ -43,13 +41,8 @@ impl ReadRequirements {
             max_staleness: Duration::from_millis(max_staleness_ms.into()),
             arrived_at: Instant::now(),
             is_deadline_strict: options.timeout_ms.is_some(),
-            has_filter: false,
             timeout: parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS))?,
         })
-    }
-
-    pub(crate) fn with_filter(self, has_filter: bool) -> Self {
-        Self { has_filter, ..self }
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {

@@ -24,7 +24,6 @@ struct State {
     /// `None` while the replica is cut off from the leader.
     commit_position: Option<u64>,
     confirmation_delay: Duration,
-    version_floor: Option<u64>,
     /// Whether it knows no token, as a divergent node.
     is_divergent: bool,
 }
@@ -77,11 +76,6 @@ impl GateSource for FakeReplica {
 
     fn get_freshness_floor(&self, _: Duration) -> Option<Timestamp> {
         self.0.0.lock().floor.map(Timestamp::from_unix_millis)
-    }
-
-    fn get_version_floor(&self) -> Option<Timestamp> {
-        let floor = self.0.0.lock().version_floor;
-        floor.map(Timestamp::from_unix_millis)
     }
 
     async fn confirm_commit_timestamp(&self, deadline: Instant) -> Result<Timestamp> {
@@ -345,29 +339,6 @@ async fn forwarded_strong_read_waits_for_a_slow_confirmation() {
         assert_eq!(
             admit(&gate, &options, Ok(())).await,
             (build_local(3000), 800)
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_filter_needs_a_watermark_that_covers_the_cluster_version() {
-    let (gate, replica) = create_gate();
-    let requirements = ReadRequirements::parse(&build_options(1000, OnLag::Fail)).unwrap();
-    for (version_floor, has_filter, is_served) in [
-        (None, false, true),
-        (None, true, false),
-        (Some(1001), true, false),
-        (Some(1000), true, true),
-    ] {
-        replica.0.0.lock().version_floor = version_floor;
-        let requirements = requirements.clone().with_filter(has_filter);
-        let outcome = gate.admit(&requirements, (), |_| ready(Ok(()))).await;
-        assert_eq!(
-            outcome.map_err(|error| error.code),
-            is_served
-                .then_some(GateOutcome::Local((), to_watermark(1000)))
-                .ok_or(ErrorCode::NotReady),
-            "version_floor {version_floor:?}, has_filter {has_filter}"
         );
     }
 }

@@ -28,7 +28,6 @@ use super::hosting::Hosting;
 use super::memory::MemoryMonitor;
 use super::{CUTOFF_MESSAGE, heartbeat};
 use crate::gate::GateSource;
-use crate::reads::VersionTimestamp;
 use crate::sharded::{LinkSettings, RemoteLink};
 
 /// The nodes of the cluster.
@@ -49,9 +48,6 @@ pub(super) struct ClusterView {
     pub cutoff: Mutex<CutoffDetector>,
     pub dispute: Arc<LastDispute>,
     pub required_version: RequiredVersion,
-    version_timestamp: VersionTimestamp,
-    /// Whether the log node that answered last requires [`ClusterVersion::CURRENT`].
-    is_log_node_upgraded: AtomicBool,
     pub freshness: Freshness,
     pub membership: watch::Sender<Membership>,
     pub leader_id: ArcSwap<Option<String>>,
@@ -98,8 +94,6 @@ impl ClusterView {
             cutoff: Mutex::new(CutoffDetector::new()),
             dispute: Arc::default(),
             required_version,
-            version_timestamp: VersionTimestamp::default(),
-            is_log_node_upgraded: AtomicBool::new(false),
             freshness: Freshness::default(),
             membership: watch::Sender::default(),
             leader_id: ArcSwap::default(),
@@ -277,16 +271,8 @@ impl ClusterView {
             self.identity.set_epoch_starts(&starts.collect::<Vec<_>>());
             self.newest_commit.store(0, Ordering::Relaxed);
         }
-        if answer.version_timestamp != 0
-            && max_cluster_version == ClusterVersion::CURRENT.to_number()
-        {
-            self.version_timestamp
-                .set(Timestamp(answer.version_timestamp));
-        }
         // Before the confirmation and the map, which let the node serve.
         self.dispute.record_answer(&answer);
-        self.is_log_node_upgraded
-            .store(version == ClusterVersion::CURRENT, Ordering::Release);
         self.newest_commit
             .fetch_max(answer.applied_timestamp, Ordering::Release);
         if let Some((confirmation, time)) = answer.confirmation.zip(confirmed_at) {
@@ -305,13 +291,6 @@ impl ClusterView {
         let has_applied = |timestamp: Option<Timestamp>| {
             timestamp.is_some_and(|timestamp| answer.applied_timestamp >= timestamp.0)
         };
-        // Release 0.3 also answers while it starts or replays its log, with any earlier state.
-        if answer.max_cluster_version == 0
-            && !(answer.confirmation.is_some()
-                && has_applied(self.freshness.get_floor(Duration::MAX)))
-        {
-            return;
-        }
         let known = self.membership.borrow().clone();
         let version = (epoch, answer.map_version);
         // A log node that has passed the known map and has an earlier one shows that it was a fork's.
@@ -498,21 +477,6 @@ impl super::IndexNode {
     /// Returns the cluster and its epoch, or `None` outside a cluster.
     pub(crate) fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.cluster.identity.get()
-    }
-
-    /// Returns when the log recorded the current version, if a log node has reported that.
-    pub(crate) fn get_version_timestamp(&self) -> Option<Timestamp> {
-        self.cluster.version_timestamp.get()
-    }
-
-    /// Returns whether the log has recorded the current version, or is about to.
-    pub(crate) fn is_log_node_upgraded(&self) -> bool {
-        self.cluster.is_log_node_upgraded.load(Ordering::Acquire)
-    }
-
-    /// Returns whether the node's cluster version is at least that of every write through `timestamp`.
-    pub(crate) fn is_version_known_at(&self, timestamp: Timestamp) -> bool {
-        self.cluster.get_newest_commit() >= timestamp
     }
 
     /// Returns the sketches of the active layout's rows, if the node receives them.

@@ -1,8 +1,8 @@
 //! Reads of the catalog.
 
+use tidegate_core::Result;
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::validation::validate_collection_name;
-use tidegate_core::{ClusterVersion, Result};
 use tidegate_index::{CollectionInfo, ReadTarget, ReadView};
 use tidegate_proto::{
     Collection, GetCollectionRequest, GetCollectionResponse, ListCollectionsRequest,
@@ -28,7 +28,7 @@ impl LocalRead for GetCollectionRequest {
 
     const READS_ROWS: bool = false;
 
-    fn parse(&self, _: ClusterVersion) -> Result<()> {
+    fn parse(&self) -> Result<()> {
         validate_collection_name(&self.collection)
     }
 
@@ -51,7 +51,7 @@ impl LocalRead for GetCollectionRequest {
 impl LocalRead for ListCollectionsRequest {
     type Parsed = ();
 
-    fn parse(&self, _: ClusterVersion) -> Result<()> {
+    fn parse(&self) -> Result<()> {
         Ok(())
     }
 

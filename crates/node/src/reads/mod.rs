@@ -7,7 +7,6 @@ mod rows;
 mod search;
 #[cfg(test)]
 mod tests;
-mod version;
 
 use std::sync::Arc;
 
@@ -16,9 +15,7 @@ use prost::Message;
 use smallvec::SmallVec;
 use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::preemption::yield_thread;
-use tidegate_core::{
-    ClusterTerm, ClusterVersion, Error, ErrorCode, Result, RowKey, SessionToken, Watermark,
-};
+use tidegate_core::{ClusterTerm, Error, ErrorCode, Result, RowKey, SessionToken, Watermark};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ReadView};
 use tidegate_proto::{ReadOperation, ReadReceipt};
@@ -26,7 +23,6 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 pub(crate) use self::execution::{Read, execute_read};
 pub(crate) use self::framed::{FramedSearch, start_searches};
 pub(crate) use self::search::{Hits, answer_search, copy_hits, find_hits, select_target};
-pub(crate) use self::version::VersionTimestamp;
 use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_interactive_time_slice};
 use crate::filter_memory::{FilterCharge, parse_charged_filter};
 use crate::gate::{GateOutcome, ReadRequirements};
@@ -42,13 +38,8 @@ pub trait LocalRead: ReadOperation + Message {
     /// Whether the response depends on the rows of the target, and not only on the catalog.
     const READS_ROWS: bool = true;
 
-    /// Checks everything that does not depend on stored state. Filters get the meaning of `version`.
-    fn parse(&self, version: ClusterVersion) -> Result<Self::Parsed>;
-
-    /// Returns whether the request has a filter, or another field that depends on the cluster version.
-    fn has_filter(&self) -> bool {
-        false
-    }
+    /// Checks everything that does not depend on stored state.
+    fn parse(&self) -> Result<Self::Parsed>;
 
     /// Returns the field `filter`, or empty text without one.
     fn get_filter_text(&self) -> &str {
@@ -92,9 +83,9 @@ impl ResponseSize {
 }
 
 /// Parses a `filter` that a [`FilterCharge`] covers. Empty text stands for no filter.
-pub(crate) fn parse_filter(json: &str, version: ClusterVersion) -> Result<Option<Filter>> {
+pub(crate) fn parse_filter(json: &str) -> Result<Option<Filter>> {
     (!json.is_empty())
-        .then(|| parse_charged_filter(json, version))
+        .then(|| parse_charged_filter(json))
         .transpose()
 }
 
@@ -122,10 +113,9 @@ impl<R: LocalRead> ClientRead<R> {
     pub(crate) fn new(node: &Arc<LogNode>, mut request: R) -> Result<Self> {
         let read = Self {
             node: Arc::clone(node),
-            requirements: ReadRequirements::parse(request.get_options_mut())?
-                .with_filter(request.has_filter()),
+            requirements: ReadRequirements::parse(request.get_options_mut())?,
             _filter_charge: FilterCharge::admit([request.get_filter_text()])?,
-            parsed: request.parse(ClusterVersion::CURRENT)?,
+            parsed: request.parse()?,
             request,
         };
         let name = read.request.get_target(&read.parsed).get_collection_name();
@@ -133,14 +123,6 @@ impl<R: LocalRead> ClientRead<R> {
             .request_counter
             .record_request(name, RequestKind::Read);
         Ok(read)
-    }
-
-    /// Parses the request again if `view` precedes the current cluster version.
-    fn parse_during_upgrade(&self, view: &ReadView) -> Result<Option<R::Parsed>> {
-        let version = self.node.replica.get_read_version(view.get_watermark());
-        (version < ClusterVersion::CURRENT)
-            .then(|| self.request.parse(version))
-            .transpose()
     }
 }
 
@@ -175,9 +157,7 @@ impl<R: LocalRead> Read for ClientRead<R> {
         let find_collection = || Some(view.get_collection().ok()?.id).filter(|_| R::READS_ROWS);
         (self.node.replica.log.get_disputed_rows())
             .check_read(view.get_watermark(), find_collection)?;
-        let reparsed = self.parse_during_upgrade(view)?;
-        let parsed = reparsed.as_ref().unwrap_or(&self.parsed);
-        let result = self.request.execute(parsed, view);
+        let result = self.request.execute(&self.parsed, view);
         let (sent, term) = (self.requirements.token.clone(), self.node.get_term(view)?);
         self.node
             .reader

@@ -1,9 +1,9 @@
 //! Reads that need no vector index: get, count and scan.
 
+use tidegate_core::Result;
 use tidegate_core::limits::{DEFAULT_SCAN_LIMIT, MAX_IDS_PER_REQUEST};
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::validation::{validate_collection_name, validate_id, validate_range};
-use tidegate_core::{ClusterVersion, Result};
 use tidegate_filter::{Filter, Projection, Scope};
 use tidegate_index::{ReadTarget, ReadView, ScanCursor};
 use tidegate_proto::{
@@ -28,15 +28,10 @@ impl RowFormat {
         include_vectors: Option<bool>,
         include_attributes: Option<bool>,
         names: Option<&AttributeNames>,
-        version: ClusterVersion,
     ) -> Result<Self> {
-        let include_attributes = include_attributes.unwrap_or(true);
-        if !include_attributes || names.is_some() {
-            version.check_feature(ClusterVersion::V4, "include_attributes")?;
-        }
         Ok(Self {
             include_vectors: include_vectors.unwrap_or(true),
-            include_attributes,
+            include_attributes: include_attributes.unwrap_or(true),
             projection: names
                 .map(|list| Projection::parse(&list.names))
                 .transpose()?,
@@ -81,7 +76,7 @@ pub struct ParsedGet {
 impl LocalRead for GetRequest {
     type Parsed = ParsedGet;
 
-    fn parse(&self, version: ClusterVersion) -> Result<ParsedGet> {
+    fn parse(&self) -> Result<ParsedGet> {
         validate_collection_name(&self.collection)?;
         validate_range("number of ids", self.ids.len(), 0, MAX_IDS_PER_REQUEST)?;
         self.ids
@@ -94,13 +89,8 @@ impl LocalRead for GetRequest {
                 self.include_vectors,
                 self.include_attributes,
                 self.attribute_names.as_ref(),
-                version,
             )?,
         })
-    }
-
-    fn has_filter(&self) -> bool {
-        self.include_attributes.is_some() || self.attribute_names.is_some()
     }
 
     fn get_target(&self, _: &ParsedGet) -> ReadTarget<'_> {
@@ -136,13 +126,9 @@ impl LocalRead for GetRequest {
 impl LocalRead for CountRequest {
     type Parsed = Option<Filter>;
 
-    fn parse(&self, version: ClusterVersion) -> Result<Option<Filter>> {
+    fn parse(&self) -> Result<Option<Filter>> {
         validate_collection_name(&self.collection)?;
-        parse_filter(&self.filter, version)
-    }
-
-    fn has_filter(&self) -> bool {
-        !self.filter.is_empty()
+        parse_filter(&self.filter)
     }
 
     fn get_filter_text(&self) -> &str {
@@ -176,7 +162,7 @@ pub struct ParsedScan {
 impl LocalRead for ScanRequest {
     type Parsed = ParsedScan;
 
-    fn parse(&self, version: ClusterVersion) -> Result<ParsedScan> {
+    fn parse(&self) -> Result<ParsedScan> {
         validate_collection_name(&self.collection)?;
         let limit = self.limit.unwrap_or(DEFAULT_SCAN_LIMIT) as usize;
         validate_range("limit", limit, 1, MAX_IDS_PER_REQUEST)?;
@@ -186,22 +172,15 @@ impl LocalRead for ScanRequest {
             self.cursor.parse()?
         };
         Ok(ParsedScan {
-            filter: parse_filter(&self.filter, version)?,
+            filter: parse_filter(&self.filter)?,
             cursor,
             limit,
             format: RowFormat::parse(
                 self.include_vectors,
                 self.include_attributes,
                 self.attribute_names.as_ref(),
-                version,
             )?,
         })
-    }
-
-    fn has_filter(&self) -> bool {
-        !self.filter.is_empty()
-            || self.include_attributes.is_some()
-            || self.attribute_names.is_some()
     }
 
     fn get_filter_text(&self) -> &str {

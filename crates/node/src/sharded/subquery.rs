@@ -7,8 +7,7 @@ use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tidegate_core::limits::MAX_OWN_ROWS;
 use tidegate_core::{
-    ClusterIdentity, ClusterVersion, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
-    Watermark,
+    ClusterIdentity, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp, Watermark,
 };
 use tidegate_filter::{Filter, Projection, Scope};
 use tidegate_index::grouping::add_group_filter;
@@ -86,11 +85,9 @@ impl Subquery {
             (Node::Log(node), _) => return Err(refuse_role(&node.reader.node_id, "an index node")),
             (Node::Index(node), _) => return Err(refuse_role(&node.reader.node_id, "a log node")),
         };
-        let version = ClusterVersion::from_number(query.cluster_version)
-            .map_err(|error| Error::unavailable(error.to_string()))?;
         source.retain_history(Timestamp(query.watermark));
         let filter_charge = FilterCharge::admit([&*query.filter, &*query.group_filter])?;
-        let mut filter = parse_filter(&query.filter, version)?;
+        let mut filter = parse_filter(&query.filter)?;
         if !query.group_filter.is_empty() {
             filter = add_group_filter(filter.as_ref(), &query.group_filter)?;
         }

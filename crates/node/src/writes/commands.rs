@@ -16,9 +16,7 @@ use tidegate_core::validation::{
     normalize_attributes, normalize_attributes_to_depth, quote, validate_collection_name,
     validate_id, validate_name, validate_range, validate_text_attributes, validate_vector,
 };
-use tidegate_core::{
-    ClusterVersion, CollectionSettings, Command, Error, Result, RowKey, Timestamp, VectorType,
-};
+use tidegate_core::{CollectionSettings, Command, Error, Result, RowKey, Timestamp, VectorType};
 use tidegate_filter::Scope;
 use tidegate_log::Preconditions;
 use tidegate_proto::{
@@ -218,12 +216,6 @@ impl LogWrite for WriteRequest {
         )
     }
 
-    fn find_filtered_collection(&self) -> Option<&str> {
-        let has_filter = !self.delete_filter.is_empty() || self.delete_if.is_some();
-        (has_filter && validate_collection_name(&self.collection).is_ok())
-            .then_some(&self.collection)
-    }
-
     fn get_preconditions(&self) -> Option<Preconditions> {
         Some(Preconditions {
             read_watermark: Some(Timestamp(self.read_watermark?)),
@@ -254,7 +246,7 @@ fn get_conditional_deletes(request: &WriteRequest) -> &[String] {
 fn validate_delete_filter<'a>(field: &str, json: &'a str) -> Result<&'a str> {
     let add_field = |error: Error| Error::invalid_argument(format!("{field}: {}", error.message));
     let _charge = FilterCharge::admit([json])?;
-    let parse = || parse_charged_filter(json, ClusterVersion::CURRENT).map_err(add_field);
+    let parse = || parse_charged_filter(json).map_err(add_field);
     if json.is_empty() || parse()?.is_tautology().map_err(add_field)? {
         return Err(Error::invalid_argument(format!(
             "{field} must have a condition, got {}, which matches every row",

@@ -55,12 +55,6 @@ pub trait LogWrite: WriteOperation {
         SmallVec::new()
     }
 
-    /// Returns the collection if the write has a filter that an earlier release may accept, although
-    /// [`Self::encode_command`] refuses it.
-    fn find_filtered_collection(&self) -> Option<&str> {
-        None
-    }
-
     /// Returns what the leader must check besides the token, or `None` if it checks not even that.
     fn get_preconditions(&self) -> Option<Preconditions> {
         Some(Preconditions::default())
@@ -82,8 +76,6 @@ struct PreparedWrite {
     command: Bytes,
     /// Present if `command` has rounded vectors.
     unrounded_command: Option<Bytes>,
-    /// Present if the write is invalid in this release. `command` is then its outcome query.
-    refusal: Option<Box<Error>>,
     request_id: Option<[u8; 16]>,
     sent_token: Option<SessionToken>,
     preconditions: Option<Box<Preconditions>>,
@@ -107,23 +99,12 @@ impl PreparedWrite {
         if let Some((preconditions, token)) = preconditions.as_mut().zip(sent_token.as_ref()) {
             preconditions.require_token(token)?;
         }
-        let (command, refusal) = match request.encode_command(request_id) {
-            Ok(command) => (command, None),
-            Err(error) if error.code == ErrorCode::InvalidArgument && request_id.is_some() => {
-                let Some(collection) = request.find_filtered_collection() else {
-                    return Err(error);
-                };
-                let query = Command::create_outcome_query(request_id, collection);
-                (query.encode(), Some(Box::new(error)))
-            }
-            Err(error) => return Err(error),
-        };
+        let command = request.encode_command(request_id)?;
         request.check_request_id()?;
         Ok(Self {
             preconditions: preconditions.filter(|checks| **checks != Preconditions::default()),
             deadline: now + timeout,
             command: command.into(),
-            refusal,
             unrounded_command: None,
             request_id,
             sent_token,
@@ -170,9 +151,6 @@ impl LogNode {
 
     /// Commits a write. It returns after a quorum has flushed it to disk.
     async fn commit_prepared(&self, mut write: PreparedWrite) -> Result<WriteResponse> {
-        if let Some(refusal) = write.refusal.take() {
-            return Box::pin(self.refuse_unless_repeat(write, *refusal)).await;
-        }
         let outcome = loop {
             let outcome = self.admit_and_propose(&write).await;
             if !write.undo_refused_rounding(&outcome) {
@@ -187,32 +165,6 @@ impl LogNode {
             outcome => outcome,
         };
         self.build_write_response(write, outcome)
-    }
-
-    /// Returns `refusal`, unless a node of an earlier release has accepted a copy of `write`.
-    async fn refuse_unless_repeat(
-        &self,
-        write: PreparedWrite,
-        refusal: Error,
-    ) -> Result<WriteResponse> {
-        let store = &self.replica.store;
-        // Every write through such a node precedes the entry that records the current version.
-        if store.pin_latest().get_cluster_version() == ClusterVersion::CURRENT
-            && (write.request_id)
-                .is_none_or(|id| matches!(store.get_request_state(id), RequestState::New))
-        {
-            return Err(refusal);
-        }
-        let outcome = self.fetch_first_result(&write).await;
-        self.build_write_response(write, outcome)
-            .map_err(|error| match error.code {
-                ErrorCode::FailedPrecondition | ErrorCode::NotFound => Error {
-                    code: refusal.code,
-                    message: refusal.message,
-                    ..error
-                },
-                _ => error,
-            })
     }
 
     async fn admit_and_propose(&self, write: &PreparedWrite) -> Result<CommandOutcome> {

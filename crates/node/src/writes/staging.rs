@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidegate_core::command::cost::MAX_COMMAND_COST;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
-use tidegate_core::command::{CommandOutcome, Condition, Operation, RowChanges, StagingProgress};
+use tidegate_core::command::{CommandOutcome, Operation, RowChanges, StagingProgress};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ClusterVersion, Command, Error, ErrorCode, Result};
 use tidegate_filter::Filter;
@@ -53,8 +53,6 @@ impl LogNode {
         command.operation = match command.operation {
             Operation::ChangeRows { changes, .. } => {
                 if version < ClusterVersion::CURRENT {
-                    let required = Condition::get_required_version(&changes.base.conditions);
-                    version.check_feature(required, "a condition with a collection")?;
                     // A replica of an earlier release exits on a filter that it cannot parse.
                     for json in changes
                         .base

@@ -121,11 +121,7 @@ impl From<proto::Collection> for Collection {
             name: collection.name,
             dimension: collection.dimension,
             metric: collection.metric,
-            // A node of release 0.3 may have answered.
-            vector_type: tidegate_core::VectorType::parse_field(&collection.vector_type)
-                .map_or(collection.vector_type, |vector_type| {
-                    vector_type.to_string()
-                }),
+            vector_type: collection.vector_type,
             index: collection.index,
             text_attributes: collection.text_attributes,
             aliases: collection.aliases,

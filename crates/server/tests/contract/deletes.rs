@@ -197,20 +197,3 @@ async fn filters_with_two_forms_of_1024_arrays_select_and_delete_rows() {
         assert_eq!(count_rows(&node, json!({})).await, expected_count);
     }
 }
-
-#[tokio::test]
-async fn a_refused_filter_does_not_deny_that_an_earlier_copy_applied() {
-    let node = start_node_with_rows().await;
-    let request_id = uuid::Uuid::now_v7().to_string();
-    let tautology = json!({"parity": {"$nin": []}});
-    let refused = json!({"delete_filter": tautology, "request_id": request_id});
-    let reply = node.post(WRITE, &refused).await;
-    reply.expect_invalid(&["matches every row"]);
-    // This stands for the copy that a node of release 0.3.0 has accepted.
-    let accepted = json!({"delete_filter": {"parity": 0}, "request_id": request_id});
-    let first = node.post(WRITE, accepted).await.expect_success();
-    let repeat = node.post(WRITE, &refused).await.expect_success();
-    for field in ["commit_timestamp", "deleted_count"] {
-        assert_eq!(repeat[field], first[field]);
-    }
-}

@@ -46,8 +46,7 @@ use parking_lot::{Mutex, RwLock};
 use tidegate_core::retry::RetryPolicy;
 use tidegate_core::validation::validate_vector_for_collection;
 use tidegate_core::{
-    ClusterIdentity, ClusterVersion, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp,
-    Watermark,
+    ClusterIdentity, CollectionId, Error, ErrorCode, Result, RowKey, Timestamp, Watermark,
 };
 use tidegate_filter::Projection;
 use tidegate_index::SearchQuery;
@@ -146,8 +145,6 @@ pub struct SearchBatch<'a> {
     pub is_deadline_strict: bool,
     /// Whether the shards run its subqueries behind other reads.
     pub is_bulk: bool,
-    /// Decides the meaning of the filters on all shards.
-    pub cluster_version: ClusterVersion,
 }
 
 /// Returns whether `searches` is a single search of the usual cost. The caller throttles such

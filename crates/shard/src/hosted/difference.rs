@@ -23,20 +23,6 @@ pub(super) fn list_catalog_changes(
     ))
 }
 
-/// Adds the fingerprints of the rows of `copy` that a log node of release 0.3 lists in `retained_rows`.
-pub(super) fn add_fingerprints(
-    copy: &Snapshot,
-    retained_rows: &[u8],
-    fingerprints: &mut HashSet<u64>,
-) -> Result<()> {
-    read_records(retained_rows, |(collection, id): (CollectionId, &str)| {
-        let row = copy
-            .get_table(collection)
-            .and_then(|table| table.get_row(table.find_by_id(id)?));
-        fingerprints.extend(row.map(|row| row.compute_fingerprint()));
-    })
-}
-
 /// Returns deletes at `timestamp` for the rows of `copy` that were committed through `base` and
 /// have none of `retained_fingerprints`.
 pub(super) fn list_deletes<'a>(

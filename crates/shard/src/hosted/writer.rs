@@ -21,7 +21,7 @@ use tidegate_store::{
 use tokio::sync::Notify;
 
 use super::HostedShardConfig;
-use super::difference::{add_fingerprints, list_catalog_changes, list_deletes};
+use super::difference::{list_catalog_changes, list_deletes};
 use super::reader::{Provenance, ShardReader};
 use super::snapshots::CopySnapshots;
 use crate::SketchTable;
@@ -61,12 +61,7 @@ impl ShardWriter {
     /// Loads the copy's files, which blocks. An error means that they should be removed.
     pub fn open(config: &HostedShardConfig) -> io::Result<Self> {
         let row_directory = config.directory.join("rows");
-        let opened = Store::open(&row_directory, StoreOptions::default()).and_then(|opened| {
-            // That release must discard the copy, because it would never purge the files of this one.
-            Store::exclude_legacy_release(&row_directory)?;
-            Ok(opened)
-        });
-        let (store, writer) = match opened {
+        let (store, writer) = match Store::open(&row_directory, StoreOptions::default()) {
             Err(StoreError::Io(error)) if tidegate_store::file::is_out_of_space(&error) => {
                 tracing::warn!(%error, "keeping a copy of a shard only in memory");
                 remove_directory(&config.directory)?;
@@ -202,11 +197,6 @@ impl ShardWriter {
             }
             let fingerprints = &mut self.pending.retained_fingerprints;
             fingerprints.extend(page.retained_fingerprints);
-            add_fingerprints(
-                &self.reader.store.pin_latest(),
-                &page.retained_rows,
-                fingerprints,
-            )?;
             if timestamp == Timestamp::ZERO {
                 return Ok(());
             }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidegate_core::{ClusterVersion, CollectionId, Timestamp};
+use tidegate_core::{CollectionId, Timestamp};
 use tidegate_proto::{PullChangesRequest, PullChangesResponse, SnapshotPage};
 use tidegate_store::difference::append_record;
 use tidegate_store::disk::{DamagedRow, try_background_read};
@@ -42,8 +42,6 @@ pub(crate) struct SnapshotReader {
     shard: u32,
     shard_count: u32,
     after_timestamp: Timestamp,
-    /// A copy of release 0.3 needs the ids of the rows that it keeps instead.
-    sends_fingerprints: bool,
     tables: Vec<ListedTable>,
     /// The table and the step within it at which listing continues.
     listing_position: (usize, u32),
@@ -73,7 +71,6 @@ impl SnapshotReader {
             shard: request.shard,
             shard_count: assignment.layout.get_shard_count(),
             after_timestamp: Timestamp(request.after_timestamp),
-            sends_fingerprints: request.max_cluster_version >= ClusterVersion::V4.to_number(),
             listing_position: (0, 0),
             rows: Vec::new(),
             sent_count: 0,
@@ -140,7 +137,7 @@ impl SnapshotReader {
         }
         let snapshot_timestamp = self.snapshot.get_timestamp();
         let tables: Vec<_> = self.snapshot.list_tables().collect();
-        let (mut changes, mut retained_rows) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         let mut retained_fingerprints = Vec::new();
         let timestamp = loop {
             let Some(&listed) = self.rows.get(self.sent_count) else {
@@ -151,17 +148,13 @@ impl SnapshotReader {
             let row = tables[listed.table_index as usize].get_row(listed.slot);
             let row = row.expect("a listed row is visible");
             match listed.commit_timestamp {
-                Timestamp::MAX if self.sends_fingerprints => {
-                    retained_fingerprints.push(row.compute_fingerprint())
-                }
-                Timestamp::MAX => append_record(&mut retained_rows, &(collection, row.id)),
+                Timestamp::MAX => retained_fingerprints.push(row.compute_fingerprint()),
                 _ => try_background_read(|| {
                     row.visit_change(collection, |change| append_record(&mut changes, change))
                 })?,
             }
             self.sent_count += 1;
-            let size_bytes =
-                changes.len() + retained_rows.len() + size_of_val(&retained_fingerprints[..]);
+            let size_bytes = changes.len() + size_of_val(&retained_fingerprints[..]);
             // A batch ends between two timestamps. The last one also deletes, at the snapshot's.
             let can_end_batch = listed.commit_timestamp < snapshot_timestamp
                 && self
@@ -178,7 +171,6 @@ impl SnapshotReader {
             }
         };
         let page = SnapshotPage {
-            retained_rows: retained_rows.into(),
             retained_fingerprints,
             ..Default::default()
         };

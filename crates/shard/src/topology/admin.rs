@@ -49,7 +49,6 @@ impl Topology {
         } else if status.map_version != state.version {
             (Some("changing the shard map".into()), false)
         } else {
-            // A leader of release 0.3 reports only the activity.
             let is_change_complete = status.is_change_complete || status.activity.is_none();
             (status.activity, is_change_complete)
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidegate_core::{ClusterVersion, CollectionId, Error, Result, RowKey, Timestamp};
+use tidegate_core::{CollectionId, Error, Result, RowKey, Timestamp};
 use tidegate_filter::json::JsonText;
 use tidegate_scheduler::WorkClass;
 use tidegate_store::{TableView, has_external_vectors};
@@ -119,7 +119,6 @@ impl Term {
 
     fn observe_cluster(&self, shared: &Shared, state: &MapState) -> Observation {
         let active_layout = state.find_layout(state.map.get_active_layout_id());
-        let allows_hubs = shared.allows_hubs();
         let observe_collection = |table: TableView<'_>| {
             let (collection, row_count) = (table.get_collection(), table.get_row_count() as u64);
             let dimension = collection.settings.dimension;
@@ -137,10 +136,8 @@ impl Term {
                     .any(|layout| layout.get_placement(collection.id).has_overlap()),
                 vector_file_bytes: row_count * file_bytes_per_row as u64,
                 has_drifted: self.drifted_collections.contains(&collection.id),
-                has_outdated_placement: allows_hubs
-                    && active_layout.is_some_and(|layout| {
-                        layout.get_placement(collection.id).lacks_hub_detector()
-                    }),
+                has_outdated_placement: active_layout
+                    .is_some_and(|layout| layout.get_placement(collection.id).lacks_hub_detector()),
             }
         };
         let snapshot = shared.store.pin_latest();
@@ -154,10 +151,6 @@ impl Term {
 }
 
 impl Shared {
-    fn allows_hubs(&self) -> bool {
-        self.log.get_cluster_version() >= ClusterVersion::V4
-    }
-
     pub(super) fn observe_nodes(&self) -> Observation {
         let reports = self.reports.lock();
         let nodes = reports.list(Instant::now());
@@ -221,9 +214,8 @@ fn is_request_changed(old: &ShardMap, new: &ShardMap) -> bool {
 async fn create_layout(
     shared: Arc<Shared>,
     state: Arc<MapState>,
-    mut request: LayoutRequest,
+    request: LayoutRequest,
 ) -> Result<LayoutSummary> {
-    request.choices.allows_hubs &= shared.allows_hubs();
     tracing::info!(?request.choices, request.reason, "planning a layout");
     let snapshot = shared.store.pin_latest();
     // The end of the term drops this task, and so `task_guard`.

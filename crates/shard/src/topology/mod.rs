@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidegate_core::{Error, ErrorCode, Result, Timestamp};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
 use tidegate_log::{ReplicaId, ReplicatedLog};
 use tidegate_proto::{
     Confirmation, EpochStart, ExchangeReportsRequest, ExchangeReportsResponse, GetLayoutRequest,
@@ -136,8 +136,12 @@ impl Topology {
         log.check_serving()?;
         let mut expected_checksums = Vec::new();
         let mut has_shared_backlog = false;
+        let mut max_cluster_version = ClusterVersion::CURRENT.to_number();
         if let Some(report) = request.report {
-            self.check_node_version(report.get_build().max_cluster_version)?;
+            let supported_version = report.get_build().max_cluster_version;
+            self.check_node_version(supported_version)?;
+            // Release 0.4 ignores the `version_timestamp` of a log node with a higher maximum.
+            max_cluster_version = max_cluster_version.min(supported_version);
             reports::validate_report(&report, &self.get_map().map)?;
             expected_checksums = self.shared.checksums.lock().list_expected(&report);
             let layout = self.get_map().map.get_active_layout_id();
@@ -194,9 +198,10 @@ impl Topology {
             membership_version,
             is_cut_off: log.is_cut_off(),
             cluster_version: log.get_cluster_version().to_number(),
-            max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
+            max_cluster_version,
             // Read after `applied_timestamp`.
-            version_timestamp: store.get_current_version_timestamp().unwrap_or_default().0,
+            version_timestamp: (store.get_version_timestamp(ClusterVersion::V4))
+                .map_or(0, |timestamp| timestamp.0),
         })
     }
 

@@ -8,10 +8,9 @@ use std::{fs, io};
 use arc_swap::ArcSwapOption;
 use tidegate_core::ClusterVersion;
 
-use super::manifest::{FileId, FileKind, MANIFEST_FORMAT, Manifest, read_format};
+use super::manifest::{FileId, FileKind, Manifest};
 use super::records::PAGE_BYTES;
 use super::{Checkpoint, CheckpointFile};
-use crate::Store;
 use crate::file::{
     FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
     sync_directory, sync_file, write_file,
@@ -24,7 +23,7 @@ const CURRENT_FORMAT: FileFormat = FileFormat {
     magic: *b"TGCURRNT",
     version: 1,
 };
-/// The same content, which release 0.3 refuses.
+/// The same content, which release 0.4 wrote for a shard to exclude release 0.3.
 const EXCLUSIVE_CURRENT_FORMAT: FileFormat = FileFormat {
     version: 2,
     ..CURRENT_FORMAT
@@ -49,23 +48,6 @@ fn read_current_format(path: &Path) -> io::Result<FileFormat> {
 
 fn read_current_name(path: &Path) -> io::Result<Vec<u8>> {
     read_file(path, read_current_format(path)?)
-}
-
-impl Store {
-    /// Makes release 0.3 refuse the store of a shard in `directory`, as it does after this release's
-    /// first checkpoint. Call it after the store has opened, and before any checkpoint starts.
-    pub fn exclude_legacy_release(directory: &Path) -> io::Result<()> {
-        let path = directory.join(CURRENT_FILE_NAME);
-        let name = read_current_name(&path)?;
-        let manifest_path = directory.join(&*String::from_utf8_lossy(&name));
-        // A store that is refused already must open on a full disk too.
-        let is_refused = read_current_format(&path)? == EXCLUSIVE_CURRENT_FORMAT
-            || (!name.is_empty() && read_format(&manifest_path)? == MANIFEST_FORMAT);
-        if !is_refused {
-            write_file(&path, EXCLUSIVE_CURRENT_FORMAT, &name)?;
-        }
-        Ok(())
-    }
 }
 
 /// Omits [`COVERAGE_FILE_NAME`], which belongs to no checkpoint.
@@ -290,31 +272,5 @@ impl CheckpointDirectory {
             fs::remove_file(&path).map_err(add_path(&path))?;
         }
         sync_directory(&self.path)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::legacy::MANIFEST_FORMAT_V1;
-
-    #[test]
-    fn only_a_legacy_checkpoint_is_rewritten_to_exclude_its_release() {
-        for (manifest_format, expected_format) in [
-            (MANIFEST_FORMAT_V1, EXCLUSIVE_CURRENT_FORMAT),
-            (MANIFEST_FORMAT, CURRENT_FORMAT),
-        ] {
-            let directory = tempfile::tempdir().unwrap();
-            let (path, id) = (directory.path(), FileId::generate());
-            let (current_path, name) = (
-                path.join(CURRENT_FILE_NAME),
-                id.get_name(FileKind::Manifest),
-            );
-            write_file(&path.join(&name), manifest_format, &[]).unwrap();
-            write_file(&current_path, CURRENT_FORMAT, name.as_bytes()).unwrap();
-            Store::exclude_legacy_release(path).unwrap();
-            assert_eq!(read_current_format(&current_path).unwrap(), expected_format);
-            assert!(CheckpointDirectory::open(path, Arc::default()).unwrap().1 == Some(id));
-        }
     }
 }

@@ -55,7 +55,6 @@ use tidegate_scheduler::WorkClass;
 
 use crate::deduplication::{RequestChunk, WindowSummary};
 use crate::disk::get_cache_bytes;
-use crate::file::FileReader;
 use crate::pins::PinRegistry;
 use crate::state::State;
 use crate::table::SlotWords;
@@ -121,43 +120,6 @@ pub struct CheckpointFile {
     pub path: PathBuf,
     /// The size in bytes.
     pub size: u64,
-}
-
-impl CheckpointFile {
-    /// Reads the whole file, and fails unless its checksums hold.
-    pub fn verify(&self) -> std::io::Result<()> {
-        if let Some(mut reader) = self.open_reader()? {
-            while reader.read_frame()?.is_some() {}
-        }
-        Ok(())
-    }
-
-    /// Returns the size of the longest prefix of the file that consists of intact frames.
-    pub fn measure_intact_bytes(&self) -> u64 {
-        match self.open_reader() {
-            Ok(Some(mut reader)) => {
-                while let Ok(Some(_)) = reader.read_frame() {}
-                reader.get_summary().size_bytes
-            }
-            Ok(None) => self.path.metadata().map_or(0, |metadata| metadata.len()),
-            Err(_) => 0,
-        }
-    }
-
-    /// Returns `None` for a record file, which has no frames. An installation verifies its records.
-    fn open_reader(&self) -> std::io::Result<Option<FileReader>> {
-        let (kind, _) = FileKind::parse_name(&self.name).ok_or(std::io::ErrorKind::InvalidInput)?;
-        let format = match kind {
-            FileKind::Manifest => manifest::read_format(&self.path)?,
-            FileKind::Records => return Ok(None),
-            FileKind::Inventory => inventory::INVENTORY_FORMAT,
-            FileKind::Rows => segment::SEGMENT_FORMAT,
-            FileKind::Requests => requests::read_format(&self.path)?,
-        };
-        let mut reader = FileReader::open(&self.path, format)?;
-        reader.retain_cache();
-        Ok(Some(reader))
-    }
 }
 
 pub(crate) struct CheckpointJob {

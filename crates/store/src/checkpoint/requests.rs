@@ -110,7 +110,7 @@ fn write_requests(
     let id = FileId::generate();
     let format = match cluster_version {
         ClusterVersion::V1 => REQUESTS_FORMAT_V1,
-        ClusterVersion::V2 | ClusterVersion::V3 | ClusterVersion::V4 => REQUESTS_FORMAT,
+        _ => REQUESTS_FORMAT,
     };
     let mut writer = FileWriter::create(&id.get_path(FileKind::Requests, directory), format)?;
     for records in chunks {

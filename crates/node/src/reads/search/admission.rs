@@ -1,23 +1,19 @@
 //! The gate of a sharded search. It yields no view, only what the shards' answer must satisfy.
 
-use std::time::Duration;
-
 use tidegate_core::{
-    ClusterIdentity, ClusterTerm, ClusterVersion, ErrorCode, Result, RowKey, Timestamp, Watermark,
+    ClusterIdentity, ClusterTerm, ErrorCode, Result, RowKey, Timestamp, Watermark,
 };
 use tidegate_index::ReadTarget;
 use tidegate_proto::OnLag;
 use tidegate_shard::SketchTable;
 use tidegate_shard::coordinator::{Search, SearchBatch};
-use tokio::time::{Instant, sleep_until};
 
+use super::MAX_INLINE_SEARCHES;
 use super::request::{ParsedRequest, SearchOperation};
-use super::{MAX_INLINE_SEARCHES, RETRY_AFTER_MS};
 use crate::Node;
 use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::node::dispatch;
 use crate::reads::{build_no_cluster_error, build_not_ready_error};
-use crate::sharded::build_refusal;
 
 /// What the answer to an admitted search must satisfy.
 #[derive(Clone, Copy)]
@@ -27,7 +23,6 @@ pub(super) struct Admission {
     pub local_term: u32,
     minimum: Timestamp,
     newest: Timestamp,
-    pub cluster_version: ClusterVersion,
 }
 
 impl Admission {
@@ -36,11 +31,11 @@ impl Admission {
         self.identity.with_term(subquery_term.max(self.local_term))
     }
 
-    /// Admits `request` with the meaning of the cluster version, or returns another node's answer.
+    /// Admits `request`, or returns another node's answer.
     pub async fn wait_for_gate<R: SearchOperation>(
         node: &Node,
         requirements: &ReadRequirements,
-        request: &mut ParsedRequest<R>,
+        request: &ParsedRequest<R>,
     ) -> Result<GateOutcome<Self, R::Response>> {
         let forwarder = dispatch!(node, node => &node.reader.forwarder);
         let forward = |timeout| forwarder.forward(request.message.clone(), timeout);
@@ -60,13 +55,7 @@ impl Admission {
             GateOutcome::Local((), admitted) => admitted,
             GateOutcome::Forwarded(response) => return Ok(GateOutcome::Forwarded(response)),
         };
-        let (version, _) = node.get_recorded_version();
-        if request.is_changed_by_upgrade(version) {
-            // The token may be that of a delete with the new meaning.
-            Box::pin(learn_version(node, requirements, admitted)).await?;
-        }
         let admission = Self::new(node, requirements, admitted)?;
-        request.apply_version(admission.cluster_version)?;
         Ok(GateOutcome::Local(admission, admitted))
     }
 
@@ -88,38 +77,12 @@ impl Admission {
             }
             (find_minimum(source, requirements, admitted), source.get_watermark())
         });
-        // The returned token then keeps the session from reading with an older version.
-        let (cluster_version, version_timestamp) = node.get_recorded_version();
         Ok(Self {
             identity,
             local_term: 0,
-            minimum: minimum.max(version_timestamp),
-            newest: newest.max(version_timestamp),
-            cluster_version,
+            minimum,
+            newest,
         })
-    }
-
-    /// Returns whether `request` means something else at the `watermark` of its answer than it did
-    /// when it was admitted. It then gets that meaning, and must run again.
-    pub async fn update_version<R: SearchOperation>(
-        &mut self,
-        node: &Node,
-        requirements: &ReadRequirements,
-        request: &mut ParsedRequest<R>,
-        watermark: Watermark,
-    ) -> Result<bool> {
-        if !request.is_changed_by_upgrade(self.cluster_version) {
-            return Ok(false);
-        }
-        Box::pin(learn_version(node, requirements, watermark)).await?;
-        let (version, timestamp) = node.get_recorded_version();
-        let is_changed = version > self.cluster_version && watermark.covers(timestamp);
-        if is_changed {
-            self.cluster_version = version;
-            self.raise_minimum(timestamp);
-            request.apply_version(version)?;
-        }
-        Ok(is_changed)
     }
 
     /// Also requires the answer to be at `timestamp` or later.
@@ -155,49 +118,9 @@ impl Admission {
             may_wait: requirements.on_lag != OnLag::Fail,
             deadline: requirements.get_deadline(),
             is_deadline_strict: requirements.is_deadline_strict,
-            cluster_version: self.cluster_version,
-            is_bulk: searches.len() > MAX_INLINE_SEARCHES
-                && self.cluster_version >= ClusterVersion::V3,
+            is_bulk: searches.len() > MAX_INLINE_SEARCHES,
         }
     }
-}
-
-/// Waits until `node` knows which cluster version the log had recorded at `watermark`. An index node
-/// also waits for the record of a version that its log node requires, as that node's gate does.
-async fn learn_version(
-    node: &Node,
-    requirements: &ReadRequirements,
-    watermark: Watermark,
-) -> Result<()> {
-    let deadline = requirements.get_deadline();
-    let is_recorded = || node.get_recorded_version().0 == ClusterVersion::CURRENT;
-    let refuse = |cause: &str| build_refusal(cause, watermark).with_retry_after_ms(RETRY_AFTER_MS);
-    while !is_recorded() {
-        let is_known = match node {
-            Node::Log(node) => node.replica.store.get_applied_timestamp() >= watermark.0,
-            Node::Index(node) => {
-                // A log node requires a version before the log records it.
-                let is_upgrading = || node.get_cluster_version() == ClusterVersion::CURRENT;
-                if is_upgrading() || !node.is_version_known_at(watermark.0) {
-                    let source = node.reader.gate.get_source();
-                    let confirmation = source.confirm_commit_timestamp(deadline).await;
-                    confirmation.map_err(|error| refuse(&error.message))?;
-                }
-                !is_upgrading()
-                    || node.is_version_known_at(watermark.0) && !node.is_log_node_upgraded()
-            }
-        };
-        if is_known || is_recorded() {
-            break;
-        }
-        let retry_time = Instant::now() + Duration::from_millis(RETRY_AFTER_MS.into());
-        if retry_time >= deadline || requirements.on_lag == OnLag::Fail {
-            let cause = "its log node has not applied the cluster version or the watermark yet";
-            return Err(refuse(cause));
-        }
-        sleep_until(retry_time).await;
-    }
-    Ok(())
 }
 
 /// Returns the lowest watermark that satisfies `requirements`, given that `admitted` does.
@@ -219,8 +142,11 @@ fn find_minimum(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidegate_core::SessionToken;
     use tidegate_proto::ReadOptions;
+    use tokio::time::Instant;
 
     use super::*;
     use crate::reads::tests::{assert_complete_refusal, start_node};

@@ -87,11 +87,8 @@ impl<R: SearchOperation> ClientSearch<R> {
         let request = ParsedRequest::new(request)?;
         node.get_request_counter()
             .record_request(request.message.get_collection(), RequestKind::Search);
-        if request.has_text() {
-            text::check_version(node)?;
-        }
         Ok(Self {
-            requirements: requirements.with_filter(request.depends_on_version()),
+            requirements,
             is_sharded: match node {
                 // No shard would check that the collection of an empty batch exists.
                 Node::Log(node) => {
@@ -125,12 +122,6 @@ impl<R: SearchOperation> ClientSearch<R> {
         views: &mut ViewCache,
     ) -> Option<(Admission, LocalSearch, Arc<ReadView>)> {
         let mut admission = Admission::new(&self.node, &self.requirements, minimum).ok()?;
-        if self
-            .request
-            .is_changed_by_upgrade(admission.cluster_version)
-        {
-            return None;
-        }
         let (searches, target) = (self.request.list_searches(), self.request.get_target());
         let (own_rows, sketches) = (collect_own_rows(&self.requirements), node.get_sketches());
         let batch = admission.create_batch(
@@ -162,18 +153,15 @@ impl<R: SearchOperation> ClientSearch<R> {
         Some((admission, local, view))
     }
 
-    /// Returns the term of `view`, and gives the filters their meaning in it.
-    fn prepare_round(&mut self, view: &ReadView) -> Result<ClusterTerm> {
+    /// Returns the term of `view`.
+    fn prepare_round(&self, view: &ReadView) -> Result<ClusterTerm> {
         if let Node::Log(node) = &self.node {
             node.check_undisputed(view)?;
         }
         if let Some(admission) = self.admission {
             return Ok(admission.get_term(0));
         }
-        let node = self.node.get_log_node()?;
-        self.request
-            .apply_version(node.replica.get_read_version(view.get_watermark()))?;
-        node.get_term(view)
+        self.node.get_log_node()?.get_term(view)
     }
 
     /// Runs the first round on `view`. If that is the last one, passes the hits of each search to
@@ -217,25 +205,17 @@ impl<R: SearchOperation> ClientSearch<R> {
     /// Runs the remaining rounds of a sharded search, or has another node answer it.
     async fn coordinate_search(&mut self) -> Result<R::Response> {
         let (node, requirements) = (&self.node, &self.requirements);
-        let mut admission = match self.admission {
+        let admission = match self.admission {
             Some(admission) => admission,
-            None => match Admission::wait_for_gate(node, requirements, &mut self.request).await? {
+            None => match Admission::wait_for_gate(node, requirements, &self.request).await? {
                 GateOutcome::Local(admission, _) => admission,
                 GateOutcome::Forwarded(response) => return Ok(response),
             },
         };
-        let answer = loop {
-            let local = self.local.take();
-            let answer = self
-                .search_shards(admission, &self.request.list_searches(), local)
-                .await?;
-            let update =
-                admission.update_version(node, requirements, &mut self.request, answer.watermark);
-            if !update.await? {
-                break answer;
-            }
-        };
-
+        let local = self.local.take();
+        let answer = self
+            .search_shards(admission, &self.request.list_searches(), local)
+            .await?;
         let message = &self.request.message;
         let result = match answer.result {
             Ok(results) => {

@@ -6,7 +6,7 @@ use tidegate_core::limits::{MAX_BATCH_SEARCHES, MAX_K};
 use tidegate_core::validation::{
     validate_collection_name, validate_id, validate_range, validate_vector,
 };
-use tidegate_core::{ClusterVersion, Error, Result};
+use tidegate_core::{Error, Result};
 use tidegate_filter::{Filter, Scope};
 use tidegate_index::{IndexSet, ReadTarget, SearchQuery, TextQuery};
 use tidegate_proto::{
@@ -53,8 +53,6 @@ pub(super) struct ParsedRequest<R> {
     pub message: R,
     filters: Filters,
     _filter_charge: FilterCharge,
-    /// The cluster version whose meaning `filters` have.
-    version: ClusterVersion,
     scope: Option<Box<Scope>>,
     /// One for each search if any has `text`, and otherwise empty.
     text_parts: Vec<TextPart>,
@@ -70,14 +68,14 @@ struct TextPart {
 }
 
 impl<R: SearchOperation> ParsedRequest<R> {
-    /// Validates `message`, whose filters get the meaning of the current cluster version.
+    /// Validates `message`.
     pub fn new(mut message: R) -> Result<Self> {
         validate_collection_name(message.get_collection())?;
         let search_count = message.count_searches();
         validate_range("number of searches", search_count, 0, MAX_BATCH_SEARCHES)?;
         let texts = (0..search_count).map(|index| message.get_search(index, None).filter);
         let filter_charge = FilterCharge::admit(texts)?;
-        let filters = parse_searches(&message, ClusterVersion::CURRENT)?;
+        let filters = parse_searches(&message)?;
         let text_parts = parse_text_parts(&message)?;
         Ok(Self {
             scope: Scope::parse_field(&message.get_options_mut().scope)?.map(Box::new),
@@ -85,7 +83,6 @@ impl<R: SearchOperation> ParsedRequest<R> {
             message,
             filters,
             _filter_charge: filter_charge,
-            version: ClusterVersion::CURRENT,
             text_parts,
         })
     }
@@ -118,20 +115,6 @@ impl<R: SearchOperation> ParsedRequest<R> {
         self.text_parts[index].vector_hits = Some(hits.collect());
     }
 
-    /// Returns whether the request means something else at `version` than at the current one.
-    pub fn is_changed_by_upgrade(&self, version: ClusterVersion) -> bool {
-        let parse = |version| parse_searches(&self.message, version).ok();
-        version < ClusterVersion::CURRENT && parse(version) != parse(ClusterVersion::CURRENT)
-    }
-
-    /// Gives the filters the meaning that they have at `version`.
-    pub fn apply_version(&mut self, version: ClusterVersion) -> Result<()> {
-        if version != self.version {
-            (self.filters, self.version) = (parse_searches(&self.message, version)?, version);
-        }
-        Ok(())
-    }
-
     pub fn iter_searches(&self) -> impl ExactSizeIterator<Item = Search<'_>> {
         let filters = self.filters.iter().enumerate();
         filters.map(|(index, filter)| {
@@ -150,11 +133,6 @@ impl<R: SearchOperation> ParsedRequest<R> {
 
     pub fn list_searches(&self) -> SmallVec<[Search<'_>; 1]> {
         self.iter_searches().collect()
-    }
-
-    /// Returns whether the request has a field that depends on the cluster version.
-    pub fn depends_on_version(&self) -> bool {
-        self.has_filter() || !self.outputs.is_empty()
     }
 
     pub fn has_filter(&self) -> bool {
@@ -228,27 +206,17 @@ fn parse_outputs(message: &impl SearchOperation, has_text: bool) -> Result<Vec<S
     (0..message.count_searches()).map(parse_output).collect()
 }
 
-fn parse_searches(message: &impl SearchOperation, version: ClusterVersion) -> Result<Filters> {
-    if version < ClusterVersion::V4 && has_output_fields(message) {
-        version.check_feature(
-            ClusterVersion::V4,
-            "group_by or a list in include_attributes",
-        )?;
-    }
+fn parse_searches(message: &impl SearchOperation) -> Result<Filters> {
     let mut filters = Filters::with_capacity(message.count_searches());
     for index in 0..message.count_searches() {
         let has_text = message.get_text(index).is_some();
-        let filter = parse_search(message.get_search(index, None), has_text, version);
+        let filter = parse_search(message.get_search(index, None), has_text);
         filters.push(filter.map_err(|error| message.name_search(index, error))?);
     }
     Ok(filters)
 }
 
-fn parse_search(
-    search: Search<'_>,
-    has_text: bool,
-    version: ClusterVersion,
-) -> Result<Option<Filter>> {
+fn parse_search(search: Search<'_>, has_text: bool) -> Result<Option<Filter>> {
     let query = search.query;
     validate_range("k", query.k, 1, MAX_K)?;
     if let Some(threshold) = query.score_threshold.filter(|_| has_text) {
@@ -271,7 +239,7 @@ fn parse_search(
             ));
         }
     }
-    parse_filter(search.filter, version)
+    parse_filter(search.filter)
 }
 
 /// Borrows the fields that a `SearchRequest` and a `Query` have in common.

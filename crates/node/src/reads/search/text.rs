@@ -4,7 +4,7 @@
 //! all rows. For a hybrid search it first asks the shards for the vector part, and then completes the
 //! search on a view of its own at their watermark.
 
-use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp, Watermark};
+use tidegate_core::{Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_index::{ReadView, ViewRefusal};
 use tidegate_proto::OnLag;
 use tidegate_shard::coordinator::HitMemory;
@@ -16,15 +16,6 @@ use super::{ClientSearch, RETRY_AFTER_MS};
 use crate::gate::GateOutcome;
 use crate::response_memory::CoordinatorCharge;
 use crate::{LogNode, Node};
-
-/// Refuses `text` while the request could be forwarded to a node that would ignore it. A lower
-/// version is that of a node which has yet to learn the cluster's.
-pub(super) fn check_version(node: &Node) -> Result<()> {
-    match node.get_cluster_version() {
-        version @ ClusterVersion::V3 => version.check_feature(ClusterVersion::V4, "text"),
-        _ => Ok(()),
-    }
-}
 
 impl<R: SearchOperation> ClientSearch<R> {
     /// Stores the shards' hits in the request, and returns the view that completes it. Otherwise

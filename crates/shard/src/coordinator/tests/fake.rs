@@ -511,7 +511,6 @@ impl Cluster {
             ..Search::default()
         };
         let batch = SearchBatch {
-            cluster_version: tidegate_core::ClusterVersion::CURRENT,
             is_bulk: request.search_count > 16,
             collection: "points",
             searches: &vec![search; request.search_count],
