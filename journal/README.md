@@ -141,6 +141,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The limits that the manual admits in 0.4.0](decisions/system/admitted-limits-0.4.md)
 - [The baseline](decisions/system/baseline.md)
 - [Runs on separate machines](decisions/system/cluster-runs.md)
+- [Cluster version 5: tagged commands, and no running version 3](decisions/system/cluster-version-5.md)
 - [Cluster versions](decisions/system/cluster-versions.md) (superseded)
 - [What the correctness fixes of 0.3.0 cost](decisions/system/correctness-cost-0.3.md)
 - [What the last fixes of 0.4.0 cost](decisions/system/correctness-cost-0.4.md)
@@ -151,7 +152,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [What the seams and the fixes after 0.3.0 cost](decisions/system/seam-cost.md)
 - [Tagged fields in stored records](decisions/system/tagged-formats.md)
 - [Where the time goes](decisions/system/time-breakdown.md)
-- [A rolling upgrade starts from cluster version 3](decisions/system/upgrade-paths.md)
+- [A rolling upgrade starts from cluster version 3](decisions/system/upgrade-paths.md) (superseded)
 
 ## Text
 
@@ -186,7 +187,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
-- [`read_watermark` misses a concurrent delete by filter](bugs/concurrent-filter-passes-read-watermark.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
@@ -266,6 +266,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Concurrent creations stalled a leader with many collections](bugs/concurrent-creations-stall-leader.md)
 - [Concurrent deletes by filter abort all replicas, and again when they replay the log](bugs/concurrent-filter-deletes-abort-all-replicas.md)
 - [Of many concurrent large deletes by filter, none commits](bugs/concurrent-filter-deletes-all-time-out.md)
+- [`read_watermark` misses a concurrent delete by filter](bugs/concurrent-filter-passes-read-watermark.md)
 - [Concurrent updates that add attributes to the same rows time out](bugs/concurrent-growing-updates-time-out.md)
 - [85: concurrent `.npy` imports overwrote each other's rows](bugs/concurrent-npy-imports-overwrite.md)
 - [An index saved during a `rebuild` request counted as its result](bugs/concurrent-save-cancels-rebuild.md)

@@ -32,12 +32,19 @@ impl<M: Message> Serialize for Tagged<M> {
 impl<'de, M: Message + Default> Deserialize<'de> for Tagged<M> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
-        let message = M::decode(bytes).map_err(D::Error::custom)?;
-        if message.encoded_len() != bytes.len() {
-            return Err(D::Error::custom("the message has an unknown field"));
-        }
-        Ok(Self(message))
+        decode_known_fields(bytes)
+            .map(Self)
+            .map_err(D::Error::custom)
     }
+}
+
+/// Decodes a message that prost has encoded, and fails if it has an unknown field.
+pub fn decode_known_fields<M: Message + Default>(bytes: &[u8]) -> Result<M, String> {
+    let message = M::decode(bytes).map_err(|error| error.to_string())?;
+    if message.encoded_len() != bytes.len() {
+        return Err("the message has an unknown field".to_owned());
+    }
+    Ok(message)
 }
 
 /// Lets serde types be fields of a message, as `#[prost(message, ...)]`. Each becomes a message

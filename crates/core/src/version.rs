@@ -4,7 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Condition, Operation};
 use crate::{Error, ErrorCode, Result};
 
 /// The release of this build.
@@ -92,40 +91,6 @@ impl ClusterVersion {
                 Err(Error::new(ErrorCode::FailedPrecondition, message))
             }
             _ => Ok(()),
-        }
-    }
-}
-
-impl Operation<'_> {
-    /// Returns the first cluster version at which the operation may enter the log.
-    ///
-    /// A released variant never changes its encoding or its effect. A new one needs a version that
-    /// no release has yet.
-    #[deny(clippy::wildcard_enum_match_arm)]
-    pub fn get_required_version(&self) -> ClusterVersion {
-        match self {
-            _ if self.get_scope().is_some() => ClusterVersion::V4,
-            Self::SetKey(_)
-            | Self::CreateTextCollection(..)
-            | Self::SetTextAttributes(_)
-            | Self::SetAlias(_)
-            | Self::DeleteAlias
-            | Self::CommitRestoreWithAliases(..) => ClusterVersion::V4,
-            Self::BoundedChangeRows { changes, .. } => {
-                Condition::get_required_version(&changes.base.conditions).max(ClusterVersion::V3)
-            }
-            Self::ChangeRows { changes, .. } => {
-                Condition::get_required_version(&changes.base.conditions).max(ClusterVersion::V2)
-            }
-            Self::ConditionalWrite(write) => Condition::get_required_version(&write.conditions),
-            // The node that divides a write into parts has checked its version.
-            Self::BoundedStaged { .. } => ClusterVersion::V3,
-            Self::CreateCollection(settings) => settings.get_required_version(),
-            Self::DropCollection
-            | Self::Write(_)
-            | Self::SetIndexKind(_)
-            | Self::SetMetadata(_) => ClusterVersion::V1,
-            Self::CommitRestore(_) | Self::Staged(_) => ClusterVersion::V2,
         }
     }
 }

@@ -101,7 +101,7 @@ async fn main() {
     let table = arguments.table;
     let settings = CollectionSettings::new(table.dimension, Metric::L2);
     cluster.nodes[0]
-        .commit(encode_command(Operation::CreateCollection(settings)))
+        .commit(encode_command(Operation::from_settings(settings)))
         .await;
     match arguments
         .scenario
@@ -267,7 +267,7 @@ fn generate_write(random: &mut SmallRng, table: Table) -> Bytes {
     let id = format!("note-{}", random.random_range(0..table.rows));
     let vector: Vec<f32> = (0..table.dimension).map(|_| random.random()).collect();
     let attributes = r#"{"team":"billing","priority":3,"created":1700000000}"#;
-    encode_command(Operation::Write(Write {
+    encode_command(Operation::from_write(Write {
         upserts: [Upsert::new(&id, &vector, attributes)].into(),
         deletes: Default::default(),
     }))

@@ -48,7 +48,7 @@ impl ApplyPolicy {
 #[cfg(test)]
 mod tests {
     use tidegate_core::Timestamp;
-    use tidegate_core::command::{ConditionalWrite, Operation, Upsert, Write};
+    use tidegate_core::command::{Operation, RowChanges, Upsert, Write};
 
     use super::*;
     use crate::batch::{BatchPart, join_parts};
@@ -70,7 +70,7 @@ mod tests {
     }
 
     fn create_upsert_entry() -> Entry {
-        create_entry(Operation::Write(Write {
+        create_entry(Operation::from_write(Write {
             upserts: [Upsert::new("a", &[1.0; 64], "{}")].into(),
             ..Write::default()
         }))
@@ -80,9 +80,9 @@ mod tests {
     fn only_a_few_plain_writes_are_applied_inline() {
         let is_inline =
             |entries: &[Entry]| ApplyPolicy::default().is_inline(Duration::ZERO, entries.iter());
-        let delete_by_filter = create_entry(Operation::ConditionalWrite(ConditionalWrite {
+        let delete_by_filter = create_entry(Operation::ChangeRows(RowChanges {
             delete_filter: Some("{}"),
-            ..ConditionalWrite::default()
+            ..RowChanges::default()
         }));
         assert!(is_inline(&vec![create_upsert_entry(); 10]));
         assert!(!is_inline(&vec![create_upsert_entry(); 1000]));

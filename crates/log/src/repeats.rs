@@ -105,7 +105,7 @@ pub(crate) fn remove_repeated_rows(store: &Store, batch: &mut CommandBatch) -> R
 pub(crate) fn is_staged_commit(command: &Command<'_>) -> bool {
     matches!(
         command.operation,
-        Operation::Staged(staged) | Operation::BoundedStaged { staged, .. }
+        Operation::Staged(staged)
             if matches!(staged.action, StagedAction::Commit { .. })
     )
 }

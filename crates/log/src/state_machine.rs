@@ -740,7 +740,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_checkpoint_starts_within_entries_that_copy_many_vectors() {
-        use tidegate_core::command::{AttributeUpdate, ConditionalWrite, Operation, Upsert, Write};
+        use tidegate_core::command::{AttributeUpdate, Operation, RowChanges, Upsert, Write};
 
         use crate::batch::{BatchPart, join_parts};
 
@@ -753,16 +753,16 @@ mod tests {
         let attributes = r#"{"a":1}"#;
         let updates = ids.iter().map(|id| AttributeUpdate { id, attributes });
         let mut operations = vec![
-            Operation::CreateCollection(settings),
-            Operation::Write(Write {
+            Operation::from_settings(settings),
+            Operation::from_write(Write {
                 upserts: upserts.collect(),
                 ..Write::default()
             }),
         ];
         // Each copies 1 MiB.
-        let update = Operation::ConditionalWrite(ConditionalWrite {
+        let update = Operation::ChangeRows(RowChanges {
             updates: updates.collect(),
-            ..ConditionalWrite::default()
+            ..RowChanges::default()
         });
         operations.extend(vec![update; 100]);
         let entries = (0..).zip(operations).map(|(index, operation)| {

@@ -89,7 +89,7 @@ async fn fetch_build(context: &Arc<Context>, member: &Member) -> Result<Arc<Buil
 /// log, it would stop the replicas.
 pub(crate) fn check_command_version(context: &Context, command: &[u8]) -> Result<()> {
     let version = context.required_version.get();
-    let required = Command::decode(command)?.operation.get_required_version();
+    let required = Command::decode_required_version(command)?;
     version.check_feature(required, "the request")
 }
 

@@ -3,6 +3,7 @@
 use prost::Message;
 use tidegate_core::command::{API_KEY_PREFIX, Operation};
 use tidegate_core::limits::{MAX_KEY_COLLECTIONS, MAX_KEY_NAME_BYTES};
+use tidegate_core::tagged::decode_known_fields;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{Command, Error, Result};
 use tidegate_filter::Scope;
@@ -81,7 +82,8 @@ fn encode_change(
 }
 
 fn decode_key(metadata: &Metadata) -> StoredKey {
-    StoredKey::decode(&*metadata.value).unwrap_or_else(|error| exit_on_uninterpretable_entry(error))
+    decode_known_fields(&metadata.value)
+        .unwrap_or_else(|error| exit_on_uninterpretable_entry(error))
 }
 
 impl LogWrite for CreateKeyRequest {

@@ -103,10 +103,7 @@ impl LogWrite for CommitRestoreRequest {
                 });
             }
         }
-        let operation = match aliases.is_empty() {
-            true => Operation::CommitRestore(commit),
-            false => Operation::CommitRestoreWithAliases(commit, aliases),
-        };
+        let operation = Operation::CommitRestore(commit, aliases);
         let command = Command {
             request_id,
             collection: "",
@@ -209,7 +206,7 @@ mod tests {
             let command = Command {
                 request_id: None,
                 collection,
-                operation: Operation::CreateCollection(settings),
+                operation: Operation::from_settings(settings),
             };
             assert!(writer.apply_batch(Default::default(), &[command.encode()])[0].is_ok());
         };

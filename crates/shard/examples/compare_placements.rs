@@ -181,7 +181,7 @@ fn load_rows(base: &Matrix) -> anyhow::Result<Snapshot> {
             .apply_batch(Timestamp(1), &[command.encode()])
             .remove(0)
     };
-    apply(Operation::CreateCollection(CollectionSettings::new(
+    apply(Operation::from_settings(CollectionSettings::new(
         base.dimension,
         Metric::Cosine,
     )))?;
@@ -195,7 +195,7 @@ fn load_rows(base: &Matrix) -> anyhow::Result<Snapshot> {
             .iter()
             .zip(first_row..)
             .map(|(id, row)| Upsert::new(id, base.get_row(row), "{}"));
-        apply(Operation::Write(Write {
+        apply(Operation::from_write(Write {
             upserts: upserts.collect(),
             ..Write::default()
         }))?;

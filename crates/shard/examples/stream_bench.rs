@@ -132,7 +132,7 @@ impl Workload {
                 .get_row(self.random.random_range(0..VECTOR_COUNT));
             write.upserts.push(Upsert::new(&id, vector, &attributes));
         }
-        encode(Operation::Write(write))
+        encode(Operation::from_write(write))
     }
 
     fn apply(&mut self, commands: &[Vec<u8>]) {
@@ -223,7 +223,7 @@ fn main() -> anyhow::Result<()> {
         start_time: Instant::now(),
     };
     let settings = CollectionSettings::new(arguments.dimension, Metric::Cosine);
-    workload.apply(&[encode(Operation::CreateCollection(settings))]);
+    workload.apply(&[encode(Operation::from_settings(settings))]);
     for start in (0..arguments.rows).step_by(1_000) {
         let commands = Vec::from_iter(
             (start..start + 1_000).map(|id| workload.encode_write(id * 4 / 3, false)),

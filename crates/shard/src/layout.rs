@@ -207,7 +207,7 @@ mod tests {
             let command = Command {
                 request_id: None,
                 collection,
-                operation: Operation::CreateCollection(CollectionSettings::new(2, Metric::L2)),
+                operation: Operation::from_settings(CollectionSettings::new(2, Metric::L2)),
             };
             command.encode()
         });

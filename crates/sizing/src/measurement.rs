@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use cpu_time::ThreadTime;
 use serde::Serialize;
-use tidegate_core::command::{MetadataUpdate, Operation, Upsert, Write};
+use tidegate_core::command::{CollectionDefinition, MetadataUpdate, Operation, Upsert, Write};
 use tidegate_core::{ClusterVersion, Command, Timestamp};
 use tidegate_index::{
     EngineOptions, IndexEngine, IndexSet, ReadTarget, ReadView, SearchCost, SearchQuery,
@@ -95,7 +95,7 @@ impl Database {
             let attributes = Some(&*row.attributes).filter(|text| !text.is_empty());
             Upsert::new(&row.id, &row.vector, attributes.unwrap_or("{}"))
         });
-        self.apply_operation(Operation::Write(Write {
+        self.apply_operation(Operation::from_write(Write {
             upserts: upserts.collect(),
             ..Write::default()
         }))
@@ -162,7 +162,10 @@ pub fn measure_sample(
     let directory =
         tempfile::tempdir().context("cannot create a temporary directory; set TMPDIR")?;
     let mut database = Database::open(directory.path())?;
-    database.apply_operation(Operation::CreateTextCollection(settings, text_attributes))?;
+    database.apply_operation(Operation::DefineCollection(CollectionDefinition {
+        settings: Some(settings),
+        text_attributes: Some(text_attributes),
+    }))?;
     for rows in rows.chunks(BATCH_ROW_COUNT) {
         database.insert_rows(rows)?;
     }

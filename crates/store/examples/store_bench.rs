@@ -12,7 +12,7 @@ use clap::Parser;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use rand_distr::Zipf;
-use tidegate_core::command::{ConditionalWrite, Operation, Upsert, Write};
+use tidegate_core::command::{Operation, RowChanges, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
 use tidegate_store::{ChangeBatch, ChangeListener, Store, StoreOptions, StoreWriter, Subscription};
 
@@ -103,7 +103,7 @@ impl Workload {
             .collect();
         self.encode(
             ids[0],
-            Operation::Write(Write {
+            Operation::from_write(Write {
                 upserts,
                 ..Write::default()
             }),
@@ -119,7 +119,7 @@ impl Workload {
                 let text = format!("note-{id}");
                 return self.encode(
                     id,
-                    Operation::Write(Write {
+                    Operation::from_write(Write {
                         deletes: [text.as_str()].into(),
                         ..Write::default()
                     }),
@@ -248,7 +248,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let settings = CollectionSettings::new(dimension, Metric::Cosine);
         driver.apply(
             start_ms,
-            &[workload.encode(collection, Operation::CreateCollection(settings))],
+            &[workload.encode(collection, Operation::from_settings(settings))],
         );
         let ids: Vec<u64> = (collection..rows as u64)
             .step_by(collections as usize)
@@ -295,13 +295,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     );
 
     let digest = store.pin_latest().compute_digest();
-    let write = ConditionalWrite {
+    let write = RowChanges {
         delete_filter: Some(r#"{"team":"team-7"}"#),
-        ..Default::default()
+        ..RowChanges::default()
     };
     driver.apply(
         workload.unix_millis,
-        &[workload.encode(0, Operation::ConditionalWrite(write))],
+        &[workload.encode(0, Operation::ChangeRows(write))],
     );
     println!("delete by filter: {:.1?}", driver.batch_times[0]);
     drop((driver, store));

@@ -15,7 +15,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidegate_core::command::{Condition, ConditionalWrite, RowChanges, Upsert, Write};
+use tidegate_core::command::{Condition, RowChanges, Upsert, Write};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::validation::{quote, validate_id, validate_range, validate_row_vector};
 use tidegate_core::{ClusterVersion, CollectionSettings, Error, ErrorCode, Result, Timestamp};
@@ -48,24 +48,24 @@ pub(crate) struct WriteFilters {
 }
 
 impl WriteFilters {
-    /// The accepting node has parsed the filters, so a failure means that it runs a later release.
+    /// `version` is the one that the log has recorded before the command. The accepting node has
+    /// parsed the filters at that version, so a failure means that it runs a later release.
     fn parse(changes: &RowChanges<'_>, version: ClusterVersion) -> Result<Self> {
-        Self::parse_at_version(
-            changes.base.delete_filter,
-            changes.delete_if,
-            changes.scope,
-            // Version 3 accepts every filter of version 2, with the same meaning.
-            version.max(ClusterVersion::V3),
-        )
-        .inspect_err(|error| exit_on_uninterpretable_entry(&error.message))
+        if changes.has_version_1_semantics {
+            return Self::parse_at_version(changes, ClusterVersion::V1);
+        }
+        // Version 3 accepts every filter of version 2, with the same meaning.
+        Self::parse_at_version(changes, version.max(ClusterVersion::V3))
+            .inspect_err(|error| exit_on_uninterpretable_entry(&error.message))
     }
 
-    fn parse_at_version(
-        delete_filter: Option<&str>,
-        delete_if: Option<&str>,
-        scope: Option<&str>,
-        version: ClusterVersion,
-    ) -> Result<Self> {
+    fn parse_at_version(changes: &RowChanges<'_>, version: ClusterVersion) -> Result<Self> {
+        let RowChanges {
+            delete_filter,
+            delete_if,
+            scope,
+            ..
+        } = *changes;
         let create_matcher = |json| Filter::parse_at_version(json, version).map(FilterMatcher::new);
         let parsed_scope = scope.map(Scope::parse).transpose()?;
         let create_write_matcher = |json| {
@@ -136,8 +136,26 @@ pub(crate) struct WriteEffects {
 
 impl<'a> WritePlan<'a> {
     /// `preparation` is empty unless the write was staged. [`apply`](Self::apply) needs the same one.
+    /// The filters get the meaning of the cluster version that `get_version` returns.
     #[inline]
     pub fn prepare(
+        table: &TableWriter,
+        changes: &'a RowChanges<'_>,
+        get_version: impl FnOnce() -> ClusterVersion,
+        preparation: &Preparation,
+    ) -> Result<Self> {
+        if changes.is_plain() {
+            return Self::prepare_write(table, &changes.write, preparation);
+        }
+        let filters = match &preparation.filters {
+            Some(filters) => Arc::clone(filters),
+            None => Arc::new(WriteFilters::parse(changes, get_version())?),
+        };
+        Self::prepare_with_filters(table, changes, filters, preparation)
+    }
+
+    #[inline]
+    fn prepare_write(
         table: &TableWriter,
         write: &'a Write<'_>,
         preparation: &Preparation,
@@ -157,70 +175,34 @@ impl<'a> WritePlan<'a> {
         })
     }
 
-    /// Checks a command of cluster version 1.
-    pub fn prepare_conditional(
-        table: &TableWriter,
-        write: &'a ConditionalWrite<'_>,
-    ) -> Result<Self> {
-        let filters =
-            WriteFilters::parse_at_version(write.delete_filter, None, None, ClusterVersion::V1)?;
-        Self::prepare_with_filters(
-            table,
-            write,
-            &[],
-            Arc::new(filters),
-            &Preparation::default(),
-        )
-    }
-
-    /// The filters get the meaning of `version`, which the log has recorded before the command.
-    pub fn prepare_changes(
-        table: &TableWriter,
-        changes: &'a RowChanges<'_>,
-        version: ClusterVersion,
-        preparation: &Preparation,
-    ) -> Result<Self> {
-        let filters = match &preparation.filters {
-            Some(filters) => Arc::clone(filters),
-            None => Arc::new(WriteFilters::parse(changes, version)?),
-        };
-        Self::prepare_with_filters(
-            table,
-            &changes.base,
-            &changes.conditional_deletes,
-            filters,
-            preparation,
-        )
-    }
-
     fn prepare_with_filters(
         table: &TableWriter,
-        write: &'a ConditionalWrite<'_>,
-        conditional_deletes: &[&'a str],
+        changes: &'a RowChanges<'_>,
         filters: Arc<WriteFilters>,
         preparation: &Preparation,
     ) -> Result<Self> {
-        let mut plan = Self::prepare(table, &write.write, preparation)?;
-        if !write.updates.is_empty() || !conditional_deletes.is_empty() {
+        let conditional_deletes = &changes.conditional_deletes[..];
+        let mut plan = Self::prepare_write(table, &changes.write, preparation)?;
+        if !changes.updates.is_empty() || !conditional_deletes.is_empty() {
             validate_distinct_ids(
-                iterate_ids(&write.write)
-                    .chain(write.updates.iter().map(|update| update.id))
+                iterate_ids(&changes.write)
+                    .chain(changes.updates.iter().map(|update| update.id))
                     .chain(conditional_deletes.iter().copied()),
             )?;
         }
         if let Some(scope) = &filters.write_scope {
-            let ids = scope::iterate_changed_ids(write, conditional_deletes);
+            let ids = scope::iterate_changed_ids(changes);
             scope::check_changed_rows(table, ids, scope, preparation)?;
         }
-        for (index, condition) in write.conditions.iter().enumerate() {
-            prefetch_group(table, &write.conditions, index, |condition| condition.id);
+        for (index, condition) in changes.conditions.iter().enumerate() {
+            prefetch_group(table, &changes.conditions, index, |condition| condition.id);
             // The caller checks the others.
             if condition.collection.is_none() {
                 check_condition(index, condition, table, filters.scope.as_ref())?;
             }
         }
-        for (index, update) in write.updates.iter().enumerate() {
-            prefetch_group(table, &write.updates, index, |update| update.id);
+        for (index, update) in changes.updates.iter().enumerate() {
+            prefetch_group(table, &changes.updates, index, |update| update.id);
             let row = table.find_live_row(update.id);
             let attributes = match find_current(&preparation.updates, index, row) {
                 Some(_) => None,

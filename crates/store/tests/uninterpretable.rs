@@ -34,7 +34,7 @@ fn assert_exits(commands: &[Vec<u8>], expected: &str) {
         let settings = CollectionSettings::new(2, Metric::L2);
         writer.apply_batch(
             Timestamp(2),
-            &[encode_operation(Operation::CreateCollection(settings))],
+            &[encode_operation(Operation::from_settings(settings))],
         );
         writer.apply_batch(Timestamp(3), commands);
         return;
@@ -65,13 +65,11 @@ fn an_unknown_field_of_a_command_stops_the_node() {
 
 #[test]
 fn an_unknown_filter_operator_stops_the_node() {
-    let mut changes = RowChanges::default();
-    changes.base.delete_filter = Some(r#"{"team":{"$any":["a"]}}"#);
-    let cost = Default::default();
-    assert_exits(
-        &[encode_operation(Operation::ChangeRows { changes, cost })],
-        "$any",
-    );
+    let changes = RowChanges {
+        delete_filter: Some(r#"{"team":{"$any":["a"]}}"#),
+        ..RowChanges::default()
+    };
+    assert_exits(&[encode_operation(Operation::ChangeRows(changes))], "$any");
 }
 
 #[test]
@@ -90,6 +88,7 @@ fn an_unknown_part_of_a_staged_write_stops_the_node() {
         encode_operation(Operation::Staged(StagedCommand {
             write_id: 1,
             action,
+            max_row_bytes: None,
         }))
     });
     assert_exits(&commands, "staged write is malformed");

@@ -17,6 +17,7 @@ A check at apply would change what a logged command does, and so need cluster ve
 5. Each replica keeps the hashed ids and the filters of the deletes of the last 180 s, in at most 8 MiB, by commit timestamp, and the ids that those filters have removed. A staged delete counts at its commit.
    A drop, a restore or a change of an alias counts as a delete of all rows under that name.
    The accepting node tests a write against those that it has applied, on another thread, and advances the write's watermark. The leader tests the rest, for at most 4 ms.
+   It tests [an unapplied filter](../../bugs/concurrent-filter-passes-read-watermark.md) on the earlier versions of the rows too.
 
 Where the leader cannot tell, it refuses: for a watermark before its checkpoint or a forgotten delete, and after a filter of over 64 KiB or one that has removed over 10,000 rows.
 The history needs no place in checkpoints for that reason.

@@ -1,5 +1,7 @@
 # A rolling upgrade starts from cluster version 3
 
+Status: superseded in part by [cluster-version-5.md](cluster-version-5.md)
+
 ## The problem
 
 Peers of 0.1.0 and 0.2.0 needed special cases throughout the log. Two bugs remained that only those peers could have prevented:

@@ -213,3 +213,39 @@ async fn the_released_build_installs_a_checkpoint_of_this_one() -> Result<()> {
     assert_eq!(response["count"], 1);
     cluster.check_logs()
 }
+
+#[tokio::test]
+#[ignore = "needs the released binary"]
+async fn a_restarted_index_node_of_the_released_build_tests_nested_paths() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions::new(get_released_binary(), 1).with_shards(2, 1);
+    let mut cluster = LocalCluster::start(&options, directory.path()).await?;
+    cluster.wait_until_upgraded().await?;
+    // The log node, and the two index nodes.
+    let binaries = [
+        get_current_binary(),
+        get_current_binary(),
+        &get_released_binary(),
+    ];
+    for (index, binary) in binaries.into_iter().enumerate() {
+        cluster.restart_with_binary(index, binary).await?;
+    }
+    cluster.wait_until_healthy().await?;
+    let settings = json!({"dimension": 1, "metric": "l2"});
+    expect_success(&cluster.nodes[0], Method::PUT, "notes", settings).await?;
+    let upserts = Vec::from_iter(
+        (0..20)
+            .map(|id| json!({"id": id.to_string(), "vector": [id], "attributes": {"a": {"b": 1}}})),
+    );
+    let write = json!({"upserts": upserts, "request_id": uuid::Uuid::now_v7().to_string()});
+    let response = expect_success(&cluster.nodes[0], Method::POST, "notes/write", write).await?;
+    let search = json!({
+        "vector": [1], "k": 20, "filter": {"a.b": 1}, "token": response["token"], "on_lag": "wait",
+    });
+    for node in &cluster.nodes {
+        let response = expect_success(node, Method::POST, "notes/search", search.clone()).await?;
+        assert_eq!(response["hits"].as_array().map(Vec::len), Some(20));
+        assert_eq!(response["served_by"], node.description.id);
+    }
+    Ok(())
+}

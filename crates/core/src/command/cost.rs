@@ -52,11 +52,9 @@ impl Operation<'_> {
     /// Returns the cost of applying the operation. It needs no stored state.
     pub fn estimate_cost(&self) -> Duration {
         match self {
-            Self::Write(write) => write.estimate_cost(),
-            Self::ChangeRows { cost, .. } | Self::BoundedChangeRows { cost, .. } => *cost,
-            // It does not record what its updates and its filter cost.
-            Self::ConditionalWrite(_) => MAX_COMMAND_COST,
-            Self::Staged(staged) | Self::BoundedStaged { staged, .. } => match staged.action {
+            Self::ChangeRows(changes) if changes.is_plain() => changes.write.estimate_cost(),
+            Self::ChangeRows(changes) => changes.cost,
+            Self::Staged(staged) => match staged.action {
                 StagedAction::AddPart { part, .. } => estimate_copy_cost(part.len()),
                 StagedAction::Prepare { budget } => budget,
                 StagedAction::Commit { id_count, .. } => ROW_COST * id_count,

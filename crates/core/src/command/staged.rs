@@ -13,20 +13,33 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Operation, RowChanges, decode_scope, encode_with_scope, serialize_bytes};
-use crate::{Error, Result};
+use super::encoding::is_tagged_part;
+use super::{Command, Operation, RowChanges, Write, serialize_bytes};
+use crate::ClusterVersion;
 
 /// A part ends with the row that takes it to this size.
 const PART_BYTES: usize = 512 << 10;
 
 /// One command of a staged write.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct StagedCommand<'a> {
     /// Random, and different for each copy of a request.
     pub write_id: u128,
     /// The action.
-    #[serde(borrow)]
     pub action: StagedAction<'a>,
+    /// Bounds the preparation and the commit, like [`RowChanges::max_row_bytes`].
+    pub max_row_bytes: Option<usize>,
+}
+
+impl StagedCommand<'_> {
+    /// The node that divides a write into parts has checked the version of their content.
+    pub(super) fn get_required_version(&self) -> ClusterVersion {
+        match self.action {
+            StagedAction::AddPart { part, .. } if is_tagged_part(part) => ClusterVersion::V5,
+            _ if self.max_row_bytes.is_some() => ClusterVersion::V3,
+            _ => ClusterVersion::V2,
+        }
+    }
 }
 
 /// The action of a [`StagedCommand`]. Only a commit stores a result for the command's `request_id`.
@@ -62,7 +75,7 @@ impl Command<'_> {
     pub fn is_staged_step(&self) -> bool {
         matches!(
             self.operation,
-            Operation::Staged(staged) | Operation::BoundedStaged { staged, .. }
+            Operation::Staged(staged)
                 if !matches!(staged.action, StagedAction::Commit { .. })
         )
     }
@@ -71,7 +84,7 @@ impl Command<'_> {
     pub fn is_staged_part(&self) -> bool {
         matches!(
             self.operation,
-            Operation::Staged(staged) | Operation::BoundedStaged { staged, .. }
+            Operation::Staged(staged)
                 if matches!(staged.action, StagedAction::AddPart { .. })
         )
     }
@@ -80,19 +93,22 @@ impl Command<'_> {
 impl<'a> RowChanges<'a> {
     /// Returns the number of upserts, deletes, updates and conditions.
     pub fn count_ids(&self) -> usize {
-        let base = &self.base;
-        base.write.upserts.len()
-            + base.write.deletes.len()
-            + base.updates.len()
-            + base.conditions.len()
+        self.write.upserts.len()
+            + self.write.deletes.len()
+            + self.updates.len()
+            + self.conditions.len()
             + self.conditional_deletes.len()
     }
 
-    /// Divides the changes into parts, of which the first has the filters.
+    /// Divides the changes into parts, of which the first has every field that is not a list of rows.
     pub fn split_into_parts(&self) -> Vec<Self> {
-        let mut first = Self::default();
-        (first.base.delete_filter, first.delete_if) = (self.base.delete_filter, self.delete_if);
-        first.scope = self.scope;
+        let first = Self {
+            write: Write::default(),
+            updates: Vec::new(),
+            conditions: Vec::new(),
+            conditional_deletes: Vec::new(),
+            ..*self
+        };
         let (mut parts, mut part_bytes) = (vec![first], self.get_filter_bytes());
         let mut add_item = |size_bytes: usize, push_item: &dyn Fn(&mut Self)| {
             if part_bytes >= PART_BYTES {
@@ -102,59 +118,44 @@ impl<'a> RowChanges<'a> {
             part_bytes += size_bytes;
             push_item(parts.last_mut().expect("the first part exists"));
         };
-        for &upsert in &self.base.write.upserts {
+        for &upsert in &self.write.upserts {
             add_item(upsert.get_size_bytes(), &|part| {
-                part.base.write.upserts.push(upsert)
+                part.write.upserts.push(upsert)
             });
         }
-        for &id in &self.base.write.deletes {
-            add_item(id.len(), &|part| part.base.write.deletes.push(id));
+        for &id in &self.write.deletes {
+            add_item(id.len(), &|part| part.write.deletes.push(id));
         }
         for &id in &self.conditional_deletes {
             add_item(id.len(), &|part| part.conditional_deletes.push(id));
         }
-        for &update in &self.base.updates {
+        for &update in &self.updates {
             let size_bytes = update.id.len() + update.attributes.len();
-            add_item(size_bytes, &|part| part.base.updates.push(update));
+            add_item(size_bytes, &|part| part.updates.push(update));
         }
-        for &condition in &self.base.conditions {
-            add_item(condition.id.len(), &|part| {
-                part.base.conditions.push(condition)
-            });
+        for &condition in &self.conditions {
+            add_item(condition.id.len(), &|part| part.conditions.push(condition));
         }
         parts
     }
 
     /// Returns the size of the filters' text.
     pub fn get_filter_bytes(&self) -> usize {
-        let filters = [self.base.delete_filter, self.delete_if];
+        let filters = [self.delete_filter, self.delete_if];
         filters.into_iter().flatten().map(str::len).sum()
     }
 
-    /// Adds the rows of the next part.
-    pub fn append_part(&mut self, part: Self) {
-        self.base.write.upserts.extend(part.base.write.upserts);
-        self.base.write.deletes.extend(part.base.write.deletes);
-        self.conditional_deletes.extend(part.conditional_deletes);
-        self.base.updates.extend(part.base.updates);
-        self.base.conditions.extend(part.base.conditions);
-        self.base.delete_filter = self.base.delete_filter.or(part.base.delete_filter);
-        self.delete_if = self.delete_if.or(part.delete_if);
-        self.scope = self.scope.or(part.scope);
-    }
-
-    /// Returns the log representation of a part.
-    pub fn encode_part(&self) -> Vec<u8> {
-        encode_with_scope(self, self.scope)
-    }
-
-    /// Parses the log representation of a part.
-    pub fn decode_part(bytes: &'a [u8]) -> Result<Self> {
-        let (part, suffix) = postcard::take_from_bytes(bytes).map_err(|error| {
-            Error::invalid_argument(format!("a part of a staged write is malformed: {error}"))
-        })?;
-        let scope = decode_scope(suffix);
-        Ok(Self { scope, ..part })
+    /// Inverts [`Self::split_into_parts`].
+    pub fn join_parts(parts: impl IntoIterator<Item = Self>) -> Self {
+        let append_rows = |mut joined: Self, part: Self| {
+            joined.write.upserts.extend(part.write.upserts);
+            joined.write.deletes.extend(part.write.deletes);
+            joined.conditional_deletes.extend(part.conditional_deletes);
+            joined.updates.extend(part.updates);
+            joined.conditions.extend(part.conditions);
+            joined
+        };
+        parts.into_iter().reduce(append_rows).unwrap_or_default()
     }
 }
 
@@ -162,48 +163,44 @@ impl<'a> RowChanges<'a> {
 mod tests {
     use super::*;
     use crate::Timestamp;
-    use crate::command::{AttributeUpdate, Condition, ConditionalWrite, Upsert, Write};
+    use crate::command::{AttributeUpdate, Condition, Upsert};
 
     #[test]
     fn parts_are_bounded_and_join_to_the_original() {
         let ids = Vec::from_iter((0..3000).map(|index| format!("{index:400}")));
         let ids = || ids.iter().map(String::as_str);
         let changes = RowChanges {
-            base: ConditionalWrite {
-                write: Write {
-                    upserts: ids().map(|id| Upsert::new(id, &[1.0; 64], "{}")).collect(),
-                    deletes: ids().collect(),
-                },
-                updates: ids()
-                    .map(|id| AttributeUpdate {
-                        id,
-                        attributes: "{}",
-                    })
-                    .collect(),
-                conditions: ids()
-                    .map(|id| Condition {
-                        collection: None,
-                        id,
-                        commit_timestamp: Timestamp(7),
-                    })
-                    .collect(),
-                delete_filter: Some(r#"{"a":1}"#),
+            write: Write {
+                upserts: ids().map(|id| Upsert::new(id, &[1.0; 64], "{}")).collect(),
+                deletes: ids().collect(),
             },
+            updates: ids()
+                .map(|id| AttributeUpdate {
+                    id,
+                    attributes: "{}",
+                })
+                .collect(),
+            conditions: ids()
+                .map(|id| Condition {
+                    collection: None,
+                    id,
+                    commit_timestamp: Timestamp(7),
+                })
+                .collect(),
+            delete_filter: Some(r#"{"a":1}"#),
             conditional_deletes: ids().collect(),
             delete_if: Some(r#"{"b":1}"#),
             scope: Some(r#"{"c":1}"#),
+            ..RowChanges::default()
         };
-        let parts = Vec::from_iter(
-            changes
-                .split_into_parts()
-                .iter()
-                .map(RowChanges::encode_part),
-        );
-        let mut joined = RowChanges::default();
-        for part in &parts {
-            assert!(part.len() < PART_BYTES * 11 / 10, "{} bytes", part.len());
-            joined.append_part(RowChanges::decode_part(part).unwrap());
+        for version in [ClusterVersion::V4, ClusterVersion::V5] {
+            let parts = changes.split_into_parts();
+            let parts = Vec::from_iter(parts.iter().map(|part| part.encode_part(version)));
+            let joined = RowChanges::join_parts(parts.iter().map(|part| {
+                assert!(part.len() < PART_BYTES * 11 / 10, "{} bytes", part.len());
+                RowChanges::decode_part(part).unwrap()
+            }));
+            assert!(joined.encode_part(version) == changes.encode_part(version));
         }
-        assert!(joined.encode_part() == changes.encode_part());
     }
 }

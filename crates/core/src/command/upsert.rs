@@ -55,11 +55,10 @@ impl Command<'_> {
     pub fn round_to_float16(encoded: &[u8]) -> Option<Vec<u8>> {
         let mut rounded_bytes = Vec::with_capacity(encoded.len() / 2);
         let mut command = Command::decode(encoded).ok()?;
-        let upserts = match &mut command.operation {
-            Operation::Write(write) => &mut write.upserts,
-            Operation::ChangeRows { changes, .. } => &mut changes.base.write.upserts,
-            _ => return None,
+        let Operation::ChangeRows(changes) = &mut command.operation else {
+            return None;
         };
+        let upserts = &mut changes.write.upserts;
         for upsert in &*upserts {
             append_as_float16(upsert.vector, &mut rounded_bytes);
         }

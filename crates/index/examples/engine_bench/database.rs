@@ -67,7 +67,7 @@ impl Database {
         let settings = CollectionSettings::new(arguments.dimension, Metric::Cosine);
         for name in (0..arguments.collections).map(|number| number.to_string()) {
             let operations = [
-                Operation::CreateCollection(settings),
+                Operation::from_settings(settings),
                 Operation::SetIndexKind(Some(arguments.index)),
             ];
             database.apply(&operations.map(|operation| encode_command(&name, operation)));
@@ -133,7 +133,7 @@ impl Database {
         let collection = (collection % self.arguments.collections).to_string();
         encode_command(
             &collection,
-            Operation::Write(Write {
+            Operation::from_write(Write {
                 upserts: upserts.collect(),
                 ..Write::default()
             }),

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
-use tidegate_core::command::{ConditionalWrite, Operation};
+use tidegate_core::command::{Operation, RowChanges};
 
 use crate::database::{
     AGENT_COUNT, CREATED_RANGE, Database, FIRST_COLLECTION, TEAM_COUNT, encode_command, get_region,
@@ -193,11 +193,11 @@ pub fn measure_deletes(database: &mut Database) {
     for (name, format_filter) in formats {
         let durations = (0..3).map(|number| {
             let filter = format_filter(number);
-            let write = ConditionalWrite {
+            let write = RowChanges {
                 delete_filter: Some(&filter),
-                ..ConditionalWrite::default()
+                ..RowChanges::default()
             };
-            let command = encode_command(FIRST_COLLECTION, Operation::ConditionalWrite(write));
+            let command = encode_command(FIRST_COLLECTION, Operation::ChangeRows(write));
             let start_time = Instant::now();
             database.apply(&[command]);
             start_time.elapsed().as_secs_f64()

@@ -44,7 +44,7 @@ impl Database {
 
     pub fn load_rows(&mut self, data: &Data, metric: Metric) {
         let dimension = data.rows.dimension;
-        self.apply_operation(Operation::CreateCollection(CollectionSettings::new(
+        self.apply_operation(Operation::from_settings(CollectionSettings::new(
             dimension, metric,
         )));
         for rows in Vec::from_iter(0..data.rows.get_row_count()).chunks(1_000) {
@@ -55,7 +55,7 @@ impl Database {
             let upserts = texts
                 .iter()
                 .map(|(row, id, attributes)| Upsert::new(id, data.rows.get_row(*row), attributes));
-            self.apply_operation(Operation::Write(Write {
+            self.apply_operation(Operation::from_write(Write {
                 upserts: upserts.collect(),
                 ..Write::default()
             }));

@@ -288,8 +288,8 @@ mod tests {
         }));
         let upserts = rows.iter().map(|row| Upsert::new(&row.0, &row.1, &row.2));
         let commands = [
-            Operation::CreateCollection(CollectionSettings::new(dimension, metric)),
-            Operation::Write(Write {
+            Operation::from_settings(CollectionSettings::new(dimension, metric)),
+            Operation::from_write(Write {
                 upserts: upserts.collect(),
                 ..Write::default()
             }),

@@ -82,8 +82,8 @@ mod tests {
     fn verify_index(damage: impl FnOnce(&AttributeIndex)) {
         let upserts = ROWS.map(|attributes| Upsert::new(attributes, &[1.0], attributes));
         let commands = [
-            Operation::CreateCollection(CollectionSettings::new(1, Metric::L2)),
-            Operation::Write(Write {
+            Operation::from_settings(CollectionSettings::new(1, Metric::L2)),
+            Operation::from_write(Write {
                 upserts: upserts.into_iter().collect(),
                 ..Write::default()
             }),

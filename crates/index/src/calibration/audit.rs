@@ -244,7 +244,7 @@ mod tests {
             store.pin_latest()
         };
         let settings = CollectionSettings::new(dimension, metric);
-        apply(1, Operation::CreateCollection(settings));
+        apply(1, Operation::from_settings(settings));
         let rows = generator.generate_rows(0, 10_000);
         let ids: Vec<String> = (0..10_000).map(|row| row.to_string()).collect();
         let [searched, audited] = [(2, 0..9_000), (3, 9_000..10_000)].map(|(millis, range)| {
@@ -253,7 +253,7 @@ mod tests {
                 upserts: upserts.collect(),
                 deletes: Default::default(),
             };
-            apply(millis, Operation::Write(write))
+            apply(millis, Operation::from_write(write))
         });
         let table = searched.find_table("rows").unwrap();
 

@@ -44,8 +44,8 @@ fn run_with_sampler(topic_count: usize, run_test: impl FnOnce(Sampler<'_>, &mut 
         .iter()
         .map(|(id, vector)| Upsert::new(id, vector, "{}"));
     let commands = [
-        Operation::CreateCollection(CollectionSettings::new(dimension, metric)),
-        Operation::Write(Write {
+        Operation::from_settings(CollectionSettings::new(dimension, metric)),
+        Operation::from_write(Write {
             upserts: upserts.collect(),
             ..Write::default()
         }),

@@ -208,8 +208,8 @@ mod tests {
             results.remove(0).unwrap()
         };
         let settings = CollectionSettings::new(2, Metric::L2);
-        let id = CollectionId(apply_operation(Operation::CreateCollection(settings)));
-        apply_operation(Operation::SetTextAttributes(vec!["title".into()]));
+        let id = CollectionId(apply_operation(Operation::from_settings(settings)));
+        apply_operation(Operation::from_text_attributes(vec!["title".into()]));
         let pipeline = engine.pipeline.load();
         let get_indexes = || Arc::clone(&pipeline.feed.collections.load()[&id]);
         let indexes = get_indexes();
@@ -220,7 +220,7 @@ mod tests {
         let text_index = indexes.text.as_deref().unwrap();
         assert_eq!(find_error(text_index), None);
 
-        apply_operation(Operation::SetTextAttributes(vec!["body".into()]));
+        apply_operation(Operation::from_text_attributes(vec!["body".into()]));
         assert_eq!(find_error(text_index), Some(io::ErrorKind::Interrupted));
         assert_eq!(find_error(&*indexes.attributes), None);
 

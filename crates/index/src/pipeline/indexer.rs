@@ -210,7 +210,7 @@ mod tests {
             catch_up: Default::default(),
             file_lock: Default::default(),
         };
-        let creation = Operation::CreateCollection(CollectionSettings::new(2, Metric::L2));
+        let creation = Operation::from_settings(CollectionSettings::new(2, Metric::L2));
         for operation in [creation].into_iter().chain(operations) {
             let command = Command {
                 request_id: None,
@@ -244,7 +244,7 @@ mod tests {
 
     fn create_write(rows: &[(String, [f32; 2])]) -> Operation<'_> {
         let upserts = (rows.iter()).map(|(id, vector)| Upsert::new(id, vector, r#"{"title":"a"}"#));
-        Operation::Write(Write {
+        Operation::from_write(Write {
             upserts: upserts.collect(),
             ..Write::default()
         })
@@ -258,7 +258,7 @@ mod tests {
     #[test]
     fn the_build_of_a_small_index_does_not_wait_for_the_pool() {
         let rows = create_rows(500);
-        let text_attributes = Operation::SetTextAttributes(vec!["title".into()]);
+        let text_attributes = Operation::from_text_attributes(vec!["title".into()]);
         assert_rows_are_indexed_without_pool(vec![create_write(&rows), text_attributes]);
     }
 

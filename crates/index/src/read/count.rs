@@ -187,8 +187,8 @@ mod tests {
         let rows = Vec::from_iter((0..ROW_COUNT).map(|row| (row.to_string(), format_row(row))));
         let upserts = rows.iter().map(|row| Upsert::new(&row.0, &[1.0], &row.1));
         let commands = [
-            Operation::CreateCollection(CollectionSettings::new(1, Metric::L2)),
-            Operation::Write(Write {
+            Operation::from_settings(CollectionSettings::new(1, Metric::L2)),
+            Operation::from_write(Write {
                 upserts: upserts.collect(),
                 ..Write::default()
             }),

@@ -15,7 +15,7 @@ const IDS: [&str; 2] = [
 fn write_colliding_rows(fixture: &mut Fixture, vectors: [&[f32]; 2]) {
     assert_eq!(RowKey::from_id(IDS[0]), RowKey::from_id(IDS[1]));
     let upserts = IDS.into_iter().zip(vectors);
-    fixture.apply(Operation::Write(Write {
+    fixture.apply(Operation::from_write(Write {
         upserts: upserts
             .map(|(id, vector)| Upsert::new(id, vector, "{}"))
             .collect(),
@@ -59,7 +59,7 @@ fn a_restart_does_not_give_a_row_the_entry_of_another() {
         fixture.load(&generate_rows(0..5_000));
         fixture.wait_until_indexed();
         fixture.engine.shutdown();
-        fixture.apply(Operation::Write(Write {
+        fixture.apply(Operation::from_write(Write {
             deletes: [IDS[deleted]].into(),
             ..Write::default()
         }));

@@ -39,7 +39,7 @@ fn create_damaged_directory(content: &[u8]) -> TempDir {
         value: Some(&ClusterVersion::V4.to_number().to_le_bytes()),
     }));
     let settings = CollectionSettings::new(LONG_DIMENSION, Metric::L2);
-    fixture.apply(Operation::CreateCollection(settings));
+    fixture.apply(Operation::from_settings(settings));
     set_text_attributes(&mut fixture, &["text"]);
     fixture.load(&Vec::from_iter((0..ROW_COUNT).map(create_row)));
     let directory = fixture.close();

@@ -1,6 +1,6 @@
 //! Filtered searches, counts and scans.
 
-use tidegate_core::command::{ConditionalWrite, Operation, Upsert, Write};
+use tidegate_core::command::{Operation, RowChanges, Upsert, Write};
 use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Filter;
 use tidegate_index::{ReadTarget, ScanCursor, SearchQuery};
@@ -229,13 +229,13 @@ fn a_delete_by_filter_removes_indexed_queued_and_same_batch_rows() {
     let delete_group = |fixture: &mut Fixture, group: u64| {
         let (filter, id) = (format!(r#"{{"group":{group}}}"#), format!("new-{group}"));
         fixture.apply_batch([
-            Operation::Write(Write {
+            Operation::from_write(Write {
                 upserts: [Upsert::new(&id, &vector, &filter)].into_iter().collect(),
                 ..Write::default()
             }),
-            Operation::ConditionalWrite(ConditionalWrite {
+            Operation::ChangeRows(RowChanges {
                 delete_filter: Some(&filter),
-                ..ConditionalWrite::default()
+                ..RowChanges::default()
             }),
         ]);
         let snapshot = fixture.store.pin_latest();

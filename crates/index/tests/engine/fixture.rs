@@ -183,7 +183,7 @@ impl Fixture {
     }
 
     pub fn apply_creation(&mut self, kind: IndexKind, metric: Metric) {
-        self.apply(Operation::CreateCollection(CollectionSettings::new(
+        self.apply(Operation::from_settings(CollectionSettings::new(
             DIMENSION, metric,
         )));
         self.apply(Operation::SetIndexKind(Some(kind)));
@@ -215,7 +215,7 @@ impl Fixture {
     pub fn write(&mut self, upserts: &[TestRow], deletes: &[u64]) -> Timestamp {
         let numbers = upserts.iter().map(|row| &row.number).chain(deletes);
         let ids: Vec<String> = numbers.map(u64::to_string).collect();
-        self.apply(Operation::Write(Write {
+        self.apply(Operation::from_write(Write {
             upserts: upserts
                 .iter()
                 .zip(&ids)
@@ -239,7 +239,7 @@ impl Fixture {
         get_attributes: impl Fn(usize) -> String,
     ) {
         let dimension = vectors[0].len();
-        self.apply(Operation::CreateCollection(CollectionSettings::new(
+        self.apply(Operation::from_settings(CollectionSettings::new(
             dimension, metric,
         )));
         let rows = vectors.iter().enumerate().map(|(index, vector)| TestRow {

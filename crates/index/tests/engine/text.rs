@@ -17,7 +17,7 @@ pub type Model = BTreeMap<u64, String>;
 
 pub fn set_text_attributes(fixture: &mut Fixture, names: &[&str]) {
     let names = names.iter().map(|&name| name.to_owned()).collect();
-    fixture.apply(Operation::SetTextAttributes(names));
+    fixture.apply(Operation::from_text_attributes(names));
 }
 
 pub fn create_row(number: u64, attributes: String) -> TestRow {

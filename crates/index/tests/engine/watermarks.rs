@@ -258,7 +258,7 @@ fn a_view_inside_a_batch_does_not_release_slots_that_the_indexes_hold() {
     fixture.wait_until_indexed();
     fixture.engine.set_indexing_delay(ENDLESS_DELAY);
     let commands = ["7", "8"].map(|id| {
-        let operation = Operation::Write(Write {
+        let operation = Operation::from_write(Write {
             deletes: [id].into(),
             ..Write::default()
         });
@@ -312,8 +312,8 @@ fn a_lagging_index_of_a_restored_collection_is_not_paired_with_the_replaced_rows
     let staging_name = &format_staging_name(Default::default(), 0);
     let vector = generate_vector(7);
     let commands = [
-        Operation::CreateCollection(CollectionSettings::new(DIMENSION, Metric::Cosine)),
-        Operation::Write(Write {
+        Operation::from_settings(CollectionSettings::new(DIMENSION, Metric::Cosine)),
+        Operation::from_write(Write {
             upserts: [Upsert::new("7", &vector, "{}")].into(),
             ..Write::default()
         }),
@@ -330,14 +330,17 @@ fn a_lagging_index_of_a_restored_collection_is_not_paired_with_the_replaced_rows
     let watermark = Watermark(fixture.store.get_applied_timestamp());
 
     fixture.engine.set_indexing_delay(ENDLESS_DELAY);
-    fixture.apply(Operation::CommitRestore(RestoreCommit {
-        collections: vec![RestoredCollection {
-            staging_name,
-            name: COLLECTION,
-            row_count: 1,
-        }],
-        is_replacing: true,
-    }));
+    fixture.apply(Operation::CommitRestore(
+        RestoreCommit {
+            collections: vec![RestoredCollection {
+                staging_name,
+                name: COLLECTION,
+                row_count: 1,
+            }],
+            is_replacing: true,
+        },
+        Vec::new(),
+    ));
     let refusal = fixture.engine.open_view(SEARCH, Timestamp::ZERO).err();
     assert_eq!(refusal, Some(Lag { watermark }));
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidegate_core::command::{ConditionalWrite, Operation, StagingProgress};
+use tidegate_core::command::{Operation, StagingProgress};
 use tidegate_core::{CollectionId, Command, Error, ErrorCode, Result, Timestamp, Watermark};
 use tidegate_store::{ChecksumSample, Store, StoreWriter};
 
@@ -135,15 +135,13 @@ impl Checksums {
 
 /// Returns whether the result of `command` can depend on the rows of a collection that `is_disputed`.
 fn depends_on_rows(command: &Command<'_>, is_disputed: impl Fn(&str) -> bool) -> bool {
-    let names_disputed_collection = |write: &ConditionalWrite<'_>| {
-        let others = write.conditions.iter().filter_map(|row| row.collection);
-        others.chain([command.collection]).any(&is_disputed)
-    };
     match &command.operation {
-        Operation::Write(write) => !write.deletes.is_empty() && is_disputed(command.collection),
-        Operation::ConditionalWrite(write) => names_disputed_collection(write),
-        Operation::ChangeRows { changes, .. } | Operation::BoundedChangeRows { changes, .. } => {
-            names_disputed_collection(&changes.base)
+        Operation::ChangeRows(changes) if changes.is_plain() => {
+            !changes.write.deletes.is_empty() && is_disputed(command.collection)
+        }
+        Operation::ChangeRows(changes) => {
+            let others = changes.conditions.iter().filter_map(|row| row.collection);
+            others.chain([command.collection]).any(is_disputed)
         }
         // The conditions are in the parts, and can name any collection.
         _ => is_staged_commit(command),

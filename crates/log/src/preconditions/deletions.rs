@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidegate_core::command::staged::StagedAction;
-use tidegate_core::command::{ConditionalWrite, Operation, RowChanges};
+use tidegate_core::command::{Operation, RowChanges};
 use tidegate_core::limits::MAX_IDS_PER_REQUEST;
 use tidegate_core::{Command, RowKey, Timestamp};
 use tidegate_filter::Filter;
@@ -26,8 +26,10 @@ const BUCKET_COUNT: usize = 256;
 pub(super) struct Deletion {
     collection_hash: u64,
     keys: Vec<RowKey>,
-    filter: Option<Box<str>>,
+    pub filter: Option<Box<str>>,
     covers_all_rows: bool,
+    /// Whether the command or the part also upserts or updates rows.
+    pub has_new_versions: bool,
     /// The staged write of a part.
     write_id: Option<u128>,
 }
@@ -45,17 +47,14 @@ impl Deletion {
         self.keys.extend(ids.iter().map(|id| RowKey::from_id(id)));
     }
 
-    fn add_write(&mut self, base: &ConditionalWrite<'_>) {
-        self.add_ids(&base.write.deletes);
-        match base.delete_filter {
+    fn add_changes(&mut self, changes: &RowChanges<'_>) {
+        self.add_ids(&changes.write.deletes);
+        self.add_ids(&changes.conditional_deletes);
+        self.has_new_versions = changes.has_new_versions();
+        match changes.delete_filter {
             Some(json) if json.len() > MAX_FILTER_BYTES => self.covers_all_rows = true,
             json => self.filter = json.map(Into::into),
         }
-    }
-
-    fn add_changes(&mut self, changes: &RowChanges<'_>) {
-        self.add_write(&changes.base);
-        self.add_ids(&changes.conditional_deletes);
     }
 
     fn is_empty(&self) -> bool {
@@ -74,14 +73,36 @@ fn hash_collection(name: &str) -> u64 {
 
 /// Returns the id and the attributes of each upsert in `command`.
 pub(super) fn list_upserts<'a>(command: &Command<'a>) -> Vec<(&'a str, &'a str)> {
-    let write = match &command.operation {
-        Operation::Write(write) => write,
-        Operation::ChangeRows { changes, .. } | Operation::BoundedChangeRows { changes, .. } => {
-            &changes.base.write
-        }
-        _ => return Vec::new(),
+    let Operation::ChangeRows(RowChanges { write, .. }) = &command.operation else {
+        return Vec::new();
     };
     Vec::from_iter(write.upserts.iter().map(|row| (row.id, row.attributes)))
+}
+
+/// Bounds the time of tests with filters. Beyond it, every row counts as matching.
+pub(super) struct MatchBudget(Option<Duration>);
+
+impl MatchBudget {
+    pub fn new(duration: Duration) -> Self {
+        Self(Some(duration))
+    }
+
+    /// Returns whether the budget has covered `cost` and all earlier costs.
+    pub fn try_spend(&mut self, cost: Duration) -> bool {
+        self.0 = self.0.and_then(|remaining| remaining.checked_sub(cost));
+        self.0.is_some()
+    }
+
+    /// Returns `None` if the filter must count as matching every row.
+    pub fn parse_filter(&mut self, json: &str) -> Option<Filter> {
+        let is_covered = self.try_spend(PARSE_BYTE_COST * json.len() as u32);
+        is_covered.then(|| Filter::parse(json).ok())?
+    }
+
+    pub fn may_match(&mut self, filter: &Filter, attributes: &str) -> bool {
+        let (is_match, nanoseconds) = filter.match_with_cost(attributes);
+        is_match || !self.try_spend(Duration::from_nanos(nanoseconds as u64))
+    }
 }
 
 /// Returns whether `deletions` cover one of `upserts`, or their filters cost more than `budget`.
@@ -94,16 +115,10 @@ pub(super) fn may_delete_rows(
         return false;
     }
     let keys = HashSet::<_>::from_iter(upserts.iter().map(|(id, _)| RowKey::from_id(id)));
-    let (mut tested_filters, mut cost) = (HashSet::new(), Duration::ZERO);
+    let (mut tested_filters, mut budget) = (HashSet::new(), MatchBudget::new(budget));
     let mut may_match = |json: &str| {
-        cost += PARSE_BYTE_COST * json.len() as u32;
-        let Ok(filter) = Filter::parse(json) else {
-            return true;
-        };
-        upserts.iter().any(|(_, attributes)| {
-            let (is_match, nanoseconds) = filter.match_with_cost(attributes);
-            cost += Duration::from_nanos(nanoseconds as u64);
-            is_match || cost > budget
+        budget.parse_filter(json).is_none_or(|filter| {
+            (upserts.iter()).any(|(_, attributes)| budget.may_match(&filter, attributes))
         })
     };
     deletions.iter().any(|deletion| {
@@ -159,36 +174,29 @@ impl EntryDeletions {
     pub(crate) fn add_command(&mut self, command: &Command<'_>, collection: &str) {
         let mut deletion = Deletion::default();
         match &command.operation {
-            Operation::Write(write) => deletion.add_ids(&write.deletes),
-            Operation::ConditionalWrite(base) => deletion.add_write(base),
-            Operation::ChangeRows { changes, .. }
-            | Operation::BoundedChangeRows { changes, .. } => deletion.add_changes(changes),
+            Operation::ChangeRows(changes) => deletion.add_changes(changes),
             Operation::DropCollection => deletion.covers_all_rows = true,
-            Operation::Staged(staged) | Operation::BoundedStaged { staged, .. } => {
-                match staged.action {
-                    StagedAction::AddPart { part, .. } => {
-                        deletion.write_id = Some(staged.write_id);
-                        match RowChanges::decode_part(part) {
-                            Ok(changes) => deletion.add_changes(&changes),
-                            Err(_) => deletion.covers_all_rows = true,
-                        }
+            Operation::Staged(staged) => match staged.action {
+                StagedAction::AddPart { part, .. } => {
+                    deletion.write_id = Some(staged.write_id);
+                    match RowChanges::decode_part(part) {
+                        Ok(changes) => deletion.add_changes(&changes),
+                        Err(_) => deletion.covers_all_rows = true,
                     }
-                    StagedAction::Commit { part_count, .. } => self.commits.push(StagedCommit {
-                        collection_hash: hash_collection(collection),
-                        write_id: staged.write_id,
-                        part_count,
-                    }),
-                    StagedAction::Prepare { .. } | StagedAction::Abort => {}
                 }
-            }
+                StagedAction::Commit { part_count, .. } => self.commits.push(StagedCommit {
+                    collection_hash: hash_collection(collection),
+                    write_id: staged.write_id,
+                    part_count,
+                }),
+                StagedAction::Prepare { .. } | StagedAction::Abort => {}
+            },
             // A name that denotes another collection has lost all of its rows.
             Operation::SetAlias(name) => self.add_total(name),
             Operation::DeleteAlias => self.add_total(command.collection),
-            Operation::CommitRestore(commit) | Operation::CommitRestoreWithAliases(commit, _) => {
+            Operation::CommitRestore(commit, aliases) => {
                 (commit.collections.iter()).for_each(|restored| self.add_total(restored.name));
-                if let Operation::CommitRestoreWithAliases(_, aliases) = &command.operation {
-                    aliases.iter().for_each(|alias| self.add_total(alias.name));
-                }
+                aliases.iter().for_each(|alias| self.add_total(alias.name));
             }
             _ => {}
         }
@@ -256,13 +264,18 @@ impl DeletionHistory {
         }
     }
 
+    /// Returns the parts of the staged write `write_id`. Fewer than `part_count` may be known.
+    pub(super) fn list_parts(&self, write_id: u128, part_count: u32) -> Vec<&Arc<Deletion>> {
+        let recorded = self.deletions.iter().rev().map(|(_, deletion)| deletion);
+        let parts = recorded.filter(|deletion| deletion.write_id == Some(write_id));
+        parts.take(part_count as usize).collect()
+    }
+
     /// Returns the deletions of `entry`, with those of the parts that it commits.
     fn resolve_commits(&self, entry: EntryDeletions) -> Vec<Arc<Deletion>> {
         let mut deletions = entry.deletions;
         for commit in entry.commits {
-            let recorded = self.deletions.iter().rev().map(|(_, deletion)| deletion);
-            let parts = recorded.filter(|deletion| deletion.write_id == Some(commit.write_id));
-            let parts = Vec::from_iter(parts.take(commit.part_count as usize));
+            let parts = self.list_parts(commit.write_id, commit.part_count);
             match parts.len() == commit.part_count as usize {
                 true => deletions.extend(parts.into_iter().cloned()),
                 false => deletions.push(Deletion::create_total(commit.collection_hash)),
@@ -329,7 +342,7 @@ mod tests {
                 deletes: vec!["deleted"; 10_000].into(),
                 ..Write::default()
             };
-            let entry = collect_deletions(Operation::Write(write));
+            let entry = collect_deletions(Operation::from_write(write));
             history.record_entry(entry, Timestamp(timestamp));
         }
         assert!(history.size_bytes <= MAX_HISTORY_BYTES);
@@ -346,8 +359,8 @@ mod tests {
     #[test]
     fn a_staged_delete_has_the_timestamp_of_its_commit() {
         let mut changes = RowChanges::default();
-        changes.base.write.deletes.push("deleted");
-        let part = &changes.encode_part();
+        changes.write.deletes.push("deleted");
+        let part = &changes.encode_part(tidegate_core::ClusterVersion::CURRENT);
         // A history that has missed a part cannot tell what the write deletes.
         for (part_count, covers_other) in [(1, false), (2, true)] {
             let mut history = DeletionHistory::default();
@@ -361,6 +374,7 @@ mod tests {
                 let staged = StagedCommand {
                     write_id: 9,
                     action,
+                    max_row_bytes: None,
                 };
                 let entry = collect_deletions(Operation::Staged(staged));
                 history.record_entry(entry, Timestamp(timestamp));

@@ -5,6 +5,7 @@
 //! build logs it without effect, and checks nothing. See `journal/decisions/log/leader-preconditions.md`.
 
 mod deletions;
+mod pending_filters;
 mod refusal;
 mod unapplied;
 
@@ -21,6 +22,7 @@ use tidegate_store::Snapshot;
 
 pub(crate) use self::deletions::{DeletionHistory, EntryDeletions};
 use self::deletions::{list_upserts, may_delete_rows};
+use self::pending_filters::{PendingChange, may_remove_rows};
 use self::refusal::Refusals;
 pub(crate) use self::unapplied::UnappliedBatches;
 use crate::batch::{CommandBatch, CommandBatchBuilder};
@@ -118,7 +120,7 @@ enum Failure {
 impl Failure {
     /// The node sends the command again, because the result depends on an unapplied one.
     fn create_undecided() -> Self {
-        let message = "the write was not applied: it depends on concurrent changes of collections";
+        let message = "the write was not applied: it depends on concurrent changes";
         Self::Unlogged(Error::overloaded(message, RETRY_AFTER_MS))
     }
 }
@@ -169,10 +171,10 @@ impl LogEnd<'_> {
     /// Returns the names of the collections that `command` adds to the applied ones.
     fn list_added_names<'c>(&self, command: &Command<'c>) -> Vec<&'c str> {
         let mut names = match &command.operation {
-            Operation::CreateCollection(_) | Operation::CreateTextCollection(..) => {
+            operation if operation.is_creation() => {
                 vec![command.collection]
             }
-            Operation::CommitRestore(commit) | Operation::CommitRestoreWithAliases(commit, _) => {
+            Operation::CommitRestore(commit, _) => {
                 Vec::from_iter(commit.collections.iter().map(|restored| restored.name))
             }
             _ => Vec::new(),
@@ -215,14 +217,12 @@ impl LogEnd<'_> {
         let may_change_names = |other: &Command<'_>| {
             let is_same_collection = other.collection == collection;
             match other.operation {
-                Operation::CreateCollection(_) | Operation::CreateTextCollection(..) => {
-                    is_same_collection && table.is_none()
-                }
-                Operation::SetTextAttributes(_)
+                _ if other.operation.is_creation() => is_same_collection && table.is_none(),
+                Operation::DefineCollection(_)
                 | Operation::DropCollection
                 | Operation::DeleteAlias => is_same_collection,
                 Operation::SetAlias(name) => is_same_collection || name == sent_name,
-                Operation::CommitRestore(_) | Operation::CommitRestoreWithAliases(..) => true,
+                Operation::CommitRestore(..) => true,
                 _ => false,
             }
         };
@@ -263,13 +263,27 @@ impl LogEnd<'_> {
         for other in (self.unapplied.iter()).filter(|other| !other.is_staged_part()) {
             unapplied.add_command(other, other.collection);
         }
+        let ids = HashSet::from_iter(upserts.iter().map(|&(id, _)| id));
         let history = self.context.deletion_history.lock();
         let deletions = history.list_deletions(names, watermark, unapplied);
+        let changes = Vec::from_iter(
+            (self.unapplied.iter())
+                .filter(|other| other.collection == names[1])
+                .filter_map(|other| PendingChange::from_command(other, &ids, &history)),
+        );
+        // The store publishes an entry before the history records the rows that it has removed.
+        let is_history_behind = history.get_timestamp() < self.snapshot.get_timestamp();
         drop(history);
-        match may_delete_rows(&deletions, upserts, MAX_COMMAND_COST) {
-            true => Err(Failure::Logged(Error::deleted_since_read())),
-            false => Ok(()),
+        if may_delete_rows(&deletions, upserts, MAX_COMMAND_COST) {
+            return Err(Failure::Logged(Error::deleted_since_read()));
         }
+        let table = self.snapshot.find_table(names[1]);
+        if changes.iter().any(PendingChange::has_filter)
+            && (is_history_behind || may_remove_rows(&changes, table, &ids))
+        {
+            return Err(Failure::create_undecided());
+        }
+        Ok(())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidegate_core::command::{Condition, ConditionalWrite, Operation, Upsert, Write};
+use tidegate_core::command::{Condition, Operation, RowChanges, Upsert, Write};
 use tidegate_core::{ClusterVersion, Command, ErrorCode, Timestamp};
 use tidegate_log::ChecksumState::{self, *};
 use tidegate_store::{Effect, ResolvedChange, Store, StoreOptions};
@@ -482,7 +482,7 @@ async fn start_mismatched_pair() -> Cluster {
 #[tokio::test]
 async fn a_leader_with_a_load_mismatch_reports_no_result() {
     let cluster = start_mismatched_pair().await;
-    let insert_if_absent = encode_command(Operation::ConditionalWrite(ConditionalWrite {
+    let insert_if_absent = encode_command(Operation::ChangeRows(RowChanges {
         write: Write {
             upserts: [Upsert::new(ROW_ID, &[2.0; DIMENSION], "{}")].into(),
             deletes: Default::default(),
@@ -492,7 +492,7 @@ async fn a_leader_with_a_load_mismatch_reports_no_result() {
             id: ROW_ID,
             commit_timestamp: Timestamp::ZERO,
         }],
-        ..ConditionalWrite::default()
+        ..RowChanges::default()
     }));
     for node in &cluster.nodes {
         let log = node.get_log();
@@ -512,7 +512,7 @@ async fn a_repaired_replica_repeats_no_result_from_its_divergent_rows() {
         let command = Command {
             request_id: Some(uuid::Uuid::now_v7().into_bytes()),
             collection: COLLECTION,
-            operation: Operation::Write(Write {
+            operation: Operation::from_write(Write {
                 upserts: Default::default(),
                 deletes: [ROW_ID].into(),
             }),

@@ -360,7 +360,7 @@ pub async fn complete_removal<F: Future<Output = Result<()>>>(change: impl Fn() 
 }
 
 pub fn encode_create_collection() -> Bytes {
-    encode_command(Operation::CreateCollection(CollectionSettings::new(
+    encode_command(Operation::from_settings(CollectionSettings::new(
         DIMENSION,
         Metric::L2,
     )))
@@ -371,7 +371,7 @@ pub fn encode_write(upserted_ids: &[impl AsRef<str>], deleted_ids: &[&str]) -> B
     let upserts = upserted_ids
         .iter()
         .map(|id| Upsert::new(id.as_ref(), &vector, "{}"));
-    encode_command(Operation::Write(Write {
+    encode_command(Operation::from_write(Write {
         upserts: upserts.collect(),
         deletes: deleted_ids.into(),
     }))

@@ -82,8 +82,9 @@ async fn a_repeat_of_a_write_or_of_a_staged_part_logs_no_rows() {
         write_id: 1,
         action: StagedAction::AddPart {
             index: 0,
-            part: &changes.encode_part(),
+            part: &changes.encode_part(tidegate_core::ClusterVersion::CURRENT),
         },
+        max_row_bytes: None,
     }));
     for command in [encode_write(&[MARKER], &[]), part] {
         let repeat = add_request_id(&command, request_id);
@@ -102,7 +103,7 @@ async fn a_repeat_of_a_refused_write_logs_no_rows_and_keeps_its_message() {
         .await;
     let settings = tidegate_core::CollectionSettings::new(DIMENSION + 1, tidegate_core::Metric::L2);
     leader
-        .commit(encode_command(Operation::CreateCollection(settings)))
+        .commit(encode_command(Operation::from_settings(settings)))
         .await;
     let request_id = Uuid::now_v7();
     let [first_copy, repeat] = ["first-copy", MARKER]

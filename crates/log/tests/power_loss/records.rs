@@ -30,7 +30,7 @@ fn write_notes(writer: &mut StoreWriter, ids: impl Iterator<Item = usize>, text:
             "" => write.deletes.push(&id),
             _ => write.upserts.push(Upsert::new(&id, &vector, &attributes)),
         }
-        apply_operation(writer, Operation::Write(write));
+        apply_operation(writer, Operation::from_write(write));
     }
 }
 
@@ -42,7 +42,7 @@ fn reuse_moves_and_erasure_of_records_keep_a_whole_checkpoint_and_hide_nothing_f
     let (store, mut writer) = Store::open(&directory, StoreOptions::default()).unwrap();
     let mut old_digest = store.pin_latest().compute_digest();
     let settings = CollectionSettings::new(DIMENSION, Metric::L2);
-    apply_operation(&mut writer, Operation::CreateCollection(settings));
+    apply_operation(&mut writer, Operation::from_settings(settings));
     let mut sizes = Vec::new();
     for (step, (ids, text)) in [
         (0..50, "first"),

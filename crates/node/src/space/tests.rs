@@ -91,7 +91,7 @@ async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
             tokio::time::sleep(INTERVAL).await;
         }
     };
-    commit_operation(Operation::CreateCollection(CollectionSettings::new(
+    commit_operation(Operation::from_settings(CollectionSettings::new(
         1,
         Metric::L2,
     )))
@@ -99,7 +99,7 @@ async fn a_log_node_that_is_low_on_memory_drops_a_retained_history() {
     engine.set_sharded(true);
     let timestamp = node.replica.store.get_applied_timestamp();
     for _ in 0..2 {
-        commit_operation(Operation::Write(Write {
+        commit_operation(Operation::from_write(Write {
             upserts: vec![Upsert::new("row", &[1.0], "{}")].into(),
             ..Write::default()
         }))

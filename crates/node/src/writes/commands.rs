@@ -4,12 +4,11 @@
 
 use std::borrow::Cow;
 use std::collections::HashSet;
-use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::command::{
-    AttributeUpdate, Condition, ConditionalWrite, Operation, RowChanges, Upsert, Write,
+    AttributeUpdate, CollectionDefinition, Condition, Operation, RowChanges, Upsert, Write,
 };
 use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST, MAX_OWN_ROWS};
 use tidegate_core::validation::{
@@ -52,10 +51,10 @@ impl LogWrite for CreateCollectionRequest {
             vector_type: VectorType::parse_field(&self.vector_type)?,
         };
         validate_text_attributes(&self.text_attributes)?;
-        let operation = match &self.text_attributes[..] {
-            [] => Operation::CreateCollection(settings),
-            names => Operation::CreateTextCollection(settings, names.to_vec()),
-        };
+        let operation = Operation::DefineCollection(CollectionDefinition {
+            settings: Some(settings),
+            text_attributes: Some(self.text_attributes.clone()).filter(|names| !names.is_empty()),
+        });
         encode(request_id, &self.collection, operation)
     }
 
@@ -77,7 +76,7 @@ impl LogWrite for UpdateCollectionRequest {
         if let Some(expected) = &self.expected_text_attributes {
             validate_text_attributes(&expected.names)?;
         }
-        let operation = Operation::SetTextAttributes(text_attributes.names.clone());
+        let operation = Operation::from_text_attributes(text_attributes.names.clone());
         encode(request_id, &self.collection, operation)
     }
 
@@ -167,7 +166,7 @@ impl LogWrite for WriteRequest {
             deletes: self.deletes.iter().map(String::as_str).collect(),
         };
         if !self.is_conditional() {
-            return encode(request_id, &self.collection, Operation::Write(write));
+            return encode(request_id, &self.collection, Operation::from_write(write));
         }
         if let Some(scope) = &scope {
             for (index, attributes) in upsert_attributes.iter().enumerate() {
@@ -187,7 +186,7 @@ impl LogWrite for WriteRequest {
             id: &condition.id,
             commit_timestamp: Timestamp(condition.commit_timestamp),
         });
-        let base = ConditionalWrite {
+        let changes = RowChanges {
             write,
             updates: updates
                 .map(|(update, attributes)| AttributeUpdate {
@@ -197,23 +196,16 @@ impl LogWrite for WriteRequest {
                 .collect(),
             conditions: conditions.collect(),
             delete_filter,
-        };
-        let changes = RowChanges {
-            base,
             conditional_deletes: get_conditional_deletes(self)
                 .iter()
                 .map(String::as_str)
                 .collect(),
             delete_if,
             scope: scope.as_ref().map(Scope::as_str),
+            // The node sets the cost and the bound once it has looked at the rows.
+            ..RowChanges::default()
         };
-        // The node sets the cost once it has looked at the rows.
-        let cost = Duration::ZERO;
-        encode(
-            request_id,
-            &self.collection,
-            Operation::ChangeRows { changes, cost },
-        )
+        encode(request_id, &self.collection, Operation::ChangeRows(changes))
     }
 
     fn get_preconditions(&self) -> Option<Preconditions> {

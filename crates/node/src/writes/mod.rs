@@ -174,8 +174,18 @@ impl LogNode {
             return Box::pin(self.commit_rows(write)).await;
         }
         let _reservation = self.reserve_shard_memory(write, 0).await?;
-        self.propose_with_backpressure(&write.command, write, write.backpressure)
+        let command = match Command::is_plain_write(&write.command) {
+            true => &write.command,
+            false => &self.encode_for_cluster(&Command::decode(&write.command)?),
+        };
+        self.propose_with_backpressure(command, write, write.backpressure)
             .await
+    }
+
+    /// Returns `command` in the newest encoding that every replica has.
+    fn encode_for_cluster(&self, command: &Command<'_>) -> Bytes {
+        let version = self.replica.log.get_cluster_version();
+        command.encode_at_version(version).into()
     }
 
     /// Returns whether this node knows that the log has decided an earlier copy of `write`.
@@ -398,10 +408,7 @@ impl LogNode {
         }
         let mut preconditions = Box::new(preconditions.clone());
         if let Some(watermark) = preconditions.read_watermark {
-            if matches!(
-                command.operation,
-                Operation::Staged(_) | Operation::BoundedStaged { .. }
-            ) {
+            if matches!(command.operation, Operation::Staged(_)) {
                 preconditions.add_staged_upserts(&Command::decode(&write.command)?);
             }
             let test = (self.replica.log).advance_read_watermark(write.command.clone(), watermark);

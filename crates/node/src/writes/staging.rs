@@ -32,11 +32,11 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Returns the size up to which `changes` may apply, if the rows that it updates were measured at
 /// `row_bytes`. The margin keeps ordinary concurrent writes from causing a second attempt.
 fn compute_row_limit(changes: &RowChanges<'_>, row_bytes: usize) -> Option<usize> {
-    (!changes.base.updates.is_empty()).then_some(row_bytes + row_bytes / 8 + MAX_ATTRIBUTES_BYTES)
+    (!changes.updates.is_empty()).then_some(row_bytes + row_bytes / 8 + MAX_ATTRIBUTES_BYTES)
 }
 
 fn list_updated_ids<'a>(changes: &RowChanges<'a>) -> Vec<&'a str> {
-    Vec::from_iter(changes.base.updates.iter().map(|update| update.id))
+    Vec::from_iter(changes.updates.iter().map(|update| update.id))
 }
 
 impl LogNode {
@@ -51,15 +51,20 @@ impl LogNode {
         self.pace_bulk_write(&command, write).await?;
         let mut updated_bytes = 0;
         command.operation = match command.operation {
-            Operation::ChangeRows { changes, .. } => {
+            Operation::ChangeRows(changes) if changes.is_plain() => {
+                if changes.write.estimate_cost() > MAX_COMMAND_COST {
+                    return self
+                        .commit_staged(write, command.collection, &changes)
+                        .await;
+                }
+                Operation::ChangeRows(changes)
+            }
+            Operation::ChangeRows(changes) => {
                 if version < ClusterVersion::CURRENT {
+                    // This refusal precedes any part of a staged write.
+                    version.check_feature(changes.get_required_version(), "the write")?;
                     // A replica of an earlier release exits on a filter that it cannot parse.
-                    for json in changes
-                        .base
-                        .delete_filter
-                        .into_iter()
-                        .chain(changes.delete_if)
-                    {
+                    for json in changes.delete_filter.into_iter().chain(changes.delete_if) {
                         Filter::parse_at_version(json, version)?;
                     }
                 }
@@ -73,7 +78,7 @@ impl LogNode {
                 updated_bytes =
                     snapshot.measure_rows(command.collection, &list_updated_ids(&changes));
                 drop(snapshot);
-                if !(changes.base.updates.is_empty() && changes.conditional_deletes.is_empty())
+                if !(changes.updates.is_empty() && changes.conditional_deletes.is_empty())
                     && let Err(error) = self
                         .verify_changed_rows(write, command.collection, &changes)
                         .await
@@ -81,14 +86,11 @@ impl LogNode {
                     return self.commit_refusal(write, error).await;
                 }
                 let max_row_bytes = compute_row_limit(&changes, updated_bytes);
-                Operation::from_changes(changes, cost, max_row_bytes)
-            }
-            Operation::Write(rows) if rows.estimate_cost() > MAX_COMMAND_COST => {
-                let mut changes = RowChanges::default();
-                changes.base.write = rows;
-                return self
-                    .commit_staged(write, command.collection, &changes)
-                    .await;
+                Operation::ChangeRows(RowChanges {
+                    cost,
+                    max_row_bytes,
+                    ..changes
+                })
             }
             operation => operation,
         };
@@ -102,9 +104,7 @@ impl LogNode {
             .await?;
         drop(reservation);
         match &command.operation {
-            Operation::BoundedChangeRows { changes, .. }
-                if outcome.progress == StagingProgress::RowsTooLarge =>
-            {
+            Operation::ChangeRows(changes) if outcome.progress == StagingProgress::RowsTooLarge => {
                 self.commit_staged(write, command.collection, changes).await
             }
             _ => Ok(outcome),
@@ -136,7 +136,7 @@ impl LogNode {
         let verify_rows = move || match Command::decode(&encoded) {
             Ok(Command {
                 collection,
-                operation: Operation::ChangeRows { changes, .. },
+                operation: Operation::ChangeRows(changes),
                 ..
             }) => snapshot.verify_changed_rows(collection, &changes),
             _ => Ok(()),
@@ -173,8 +173,7 @@ impl LogNode {
         const UPSERT_CPU_TIME: Duration = Duration::from_micros(6);
         const BYTE_CPU_TIME: Duration = Duration::from_nanos(4);
         let upsert_count = match &command.operation {
-            Operation::ChangeRows { changes, .. } => changes.base.write.upserts.len(),
-            Operation::Write(rows) => rows.upserts.len(),
+            Operation::ChangeRows(changes) => changes.write.upserts.len(),
             _ => 0,
         };
         if write.command.len() <= LARGE_COMMAND_BYTES {
@@ -343,7 +342,7 @@ impl LogNode {
         let _permit = wait_for_admission(write.deadline, admission).await?;
         // The commands that were admitted meanwhile can have raised the alarm.
         self.check_space(&write.command)?;
-        self.propose_with_backpressure(&command.encode().into(), write, backpressure)
+        self.propose_with_backpressure(&self.encode_for_cluster(command), write, backpressure)
             .await
     }
 }
@@ -366,6 +365,7 @@ impl<'a> StagedWrite<'a> {
         let staged = StagedCommand {
             write_id: self.write_id,
             action,
+            max_row_bytes: self.max_row_bytes,
         };
         Command {
             request_id: self
@@ -373,13 +373,7 @@ impl<'a> StagedWrite<'a> {
                 .request_id
                 .filter(|_| action != StagedAction::Abort),
             collection: self.collection,
-            operation: match self.max_row_bytes {
-                Some(max_row_bytes) => Operation::BoundedStaged {
-                    staged,
-                    max_row_bytes,
-                },
-                None => Operation::Staged(staged),
-            },
+            operation: Operation::Staged(staged),
         }
     }
 
@@ -409,8 +403,9 @@ impl<'a> StagedWrite<'a> {
         /// Parts that wait for admission or for their result.
         const MAX_PENDING_PARTS: usize = 8;
         let parts = &changes.split_into_parts();
+        let version = self.node.replica.log.get_cluster_version();
         let add_part = |index: usize| async move {
-            let (index, part) = (index as u32, &parts[index].encode_part());
+            let (index, part) = (index as u32, &parts[index].encode_part(version));
             self.propose_action(StagedAction::AddPart { index, part })
                 .await
                 .map(drop)
@@ -424,7 +419,7 @@ impl<'a> StagedWrite<'a> {
         let mut scan_guard = None;
         loop {
             let is_long_scan = changes.get_filter_bytes() > MAX_SHORT_FILTER_BYTES
-                || (budget == MAX_COMMAND_COST && changes.base.delete_filter.is_some());
+                || (budget == MAX_COMMAND_COST && changes.delete_filter.is_some());
             if is_long_scan && scan_guard.is_none() {
                 let lock = self.node.write_admission.long_scans.lock(self.collection);
                 scan_guard = Some(wait_for_admission(self.write.deadline, lock).await?);

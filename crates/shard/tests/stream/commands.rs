@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use rand::prelude::*;
-use tidegate_core::command::{
-    AttributeUpdate, Condition, ConditionalWrite, Operation, Upsert, Write,
-};
+use tidegate_core::command::{AttributeUpdate, Condition, Operation, RowChanges, Upsert, Write};
 use tidegate_core::{CollectionSettings, Command, IndexKind, Metric, Timestamp};
 use tidegate_store::Snapshot;
 
@@ -28,7 +26,7 @@ pub fn encode<'a>(collection: &'a str, operation: Operation<'a>) -> Vec<u8> {
 }
 
 fn describe_creation<'a>(dimension: usize) -> Operation<'a> {
-    Operation::CreateCollection(CollectionSettings::new(dimension, Metric::L2))
+    Operation::from_settings(CollectionSettings::new(dimension, Metric::L2))
 }
 
 pub fn encode_creation(dimension: usize) -> Vec<u8> {
@@ -48,7 +46,7 @@ pub fn encode_upserts(ids: Range<usize>, dimension: usize, team: u32) -> Vec<u8>
         .collect();
     encode(
         NOTES,
-        Operation::Write(Write {
+        Operation::from_write(Write {
             upserts,
             ..Write::default()
         }),
@@ -57,11 +55,12 @@ pub fn encode_upserts(ids: Range<usize>, dimension: usize, team: u32) -> Vec<u8>
 
 pub fn encode_team_deletion(team: u32) -> Vec<u8> {
     let filter = format_team(team);
-    let write = ConditionalWrite {
+    let write = RowChanges {
         delete_filter: Some(&filter),
-        ..ConditionalWrite::default()
+        has_version_1_semantics: true,
+        ..RowChanges::default()
     };
-    encode(NOTES, Operation::ConditionalWrite(write))
+    encode(NOTES, Operation::ChangeRows(write))
 }
 
 pub fn format_team(team: u32) -> String {
@@ -107,7 +106,7 @@ pub fn generate_command(random: &mut StdRng, snapshot: &Snapshot) -> Vec<u8> {
                 id: &ids[5],
                 attributes: r#"{"open":true}"#,
             };
-            Operation::ConditionalWrite(ConditionalWrite {
+            Operation::ChangeRows(RowChanges {
                 write,
                 updates: Vec::from_iter(random.random_bool(0.5).then_some(update)),
                 conditions: vec![Condition {
@@ -116,9 +115,11 @@ pub fn generate_command(random: &mut StdRng, snapshot: &Snapshot) -> Vec<u8> {
                     commit_timestamp,
                 }],
                 delete_filter: random.random_bool(0.1).then_some(&team),
+                has_version_1_semantics: true,
+                ..RowChanges::default()
             })
         }
-        _ => Operation::Write(write),
+        _ => Operation::from_write(write),
     };
     let request_id = uuid::Builder::from_unix_timestamp_millis(START_MS, &random.random());
     Command {

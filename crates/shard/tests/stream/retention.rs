@@ -91,7 +91,7 @@ async fn a_copy_that_is_low_on_memory_drops_the_history_of_a_few_large_rows() {
             upserts: vec![Upsert::new("large", &[0.5; DIMENSION], &attributes)].into(),
             ..Write::default()
         };
-        cluster.commit(encode(NOTES, Operation::Write(write)));
+        cluster.commit(encode(NOTES, Operation::from_write(write)));
     }
     // The writes of `wait_until_released` stay below 1/16 of this row count.
     cluster.commit(encode_upserts(1000..6000, DIMENSION, 1));

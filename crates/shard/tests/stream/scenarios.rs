@@ -530,7 +530,7 @@ async fn every_copy_has_sketches_of_new_rows_unless_their_ids_share_a_key() {
                 .collect(),
             deletes: deletes.into(),
         };
-        encode(NOTES, Operation::Write(write))
+        encode(NOTES, Operation::from_write(write))
     };
     let mut cluster = Cluster::new(1, PublisherOptions::default(), History::default());
     cluster.append(vec![
@@ -680,7 +680,7 @@ async fn a_copy_carries_out_a_rename_and_a_rebuild_that_its_snapshot_skips() {
         }],
         is_replacing: true,
     };
-    cluster.commit(encode("", Operation::CommitRestore(commit)));
+    cluster.commit(encode("", Operation::CommitRestore(commit, Vec::new())));
     cluster.commit(encode(NOTES, Operation::SetIndexKind(None)));
     cluster.restart_publisher(0);
     assert!(run_copy_until_indexed(&mut cluster, key).await >= 10_000);

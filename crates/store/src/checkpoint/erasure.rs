@@ -234,8 +234,8 @@ mod tests {
             let (store, mut writer) = open_store();
             let upserts = ["a", "b", "c"].map(|id| Upsert::new(id, &[1.0, 2.0], "{}"));
             for operation in [
-                Operation::CreateCollection(CollectionSettings::new(2, Metric::L2)),
-                Operation::Write(Write {
+                Operation::from_settings(CollectionSettings::new(2, Metric::L2)),
+                Operation::from_write(Write {
                     upserts: upserts.into_iter().collect(),
                     ..Write::default()
                 }),

@@ -154,13 +154,13 @@ mod tests {
                 .iter()
                 .map(|id| Upsert::new(id, &[1.0; 64], "{}"))
                 .collect();
-            writer.apply_operation(Operation::Write(Write {
+            writer.apply_operation(Operation::from_write(Write {
                 upserts,
                 ..Write::default()
             }));
         };
         let (mut writer, mut chain_lengths) = (open_writer(), Vec::new());
-        writer.apply_operation(Operation::CreateCollection(CollectionSettings::new(
+        writer.apply_operation(Operation::from_settings(CollectionSettings::new(
             64,
             Metric::L2,
         )));

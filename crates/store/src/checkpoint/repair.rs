@@ -56,18 +56,18 @@ mod tests {
             .map(|id| Upsert::new(id, &[1.0; 64], "{}"))
             .collect();
         let (mut store, mut writer) = open_store();
-        writer.apply_operation(Operation::CreateCollection(CollectionSettings::new(
+        writer.apply_operation(Operation::from_settings(CollectionSettings::new(
             64,
             Metric::L2,
         )));
-        writer.apply_operation(Operation::Write(Write {
+        writer.apply_operation(Operation::from_write(Write {
             upserts,
             ..Write::default()
         }));
         for (id, is_scrubbed) in [("0", true), ("1", false)] {
             let segment = writer.write_checkpoint(Vec::new()).unwrap().files[0].clone();
             let deletes = [id].into();
-            writer.apply_operation(Operation::Write(Write {
+            writer.apply_operation(Operation::from_write(Write {
                 deletes,
                 ..Write::default()
             }));
@@ -92,7 +92,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (store, mut writer) = Store::open(directory.path(), Default::default()).unwrap();
         let settings = CollectionSettings::new(64, Metric::L2);
-        writer.apply_operation(Operation::CreateCollection(settings));
+        writer.apply_operation(Operation::from_settings(settings));
         let mut damaged_path = None;
         let attributes = format!(r#"{{"text":"{}secret"}}"#, "x".repeat(64));
         for name in ["first", "second"] {
@@ -100,14 +100,14 @@ mod tests {
             let mut upserts =
                 Vec::from_iter(ids.iter().map(|id| Upsert::new(id, &[1.0; 64], "{}")));
             upserts[4999].attributes = &attributes;
-            writer.apply_operation(Operation::Write(Write {
+            writer.apply_operation(Operation::from_write(Write {
                 upserts: upserts.into_iter().collect(),
                 ..Write::default()
             }));
             let checkpoint = writer.write_checkpoint(Vec::new()).unwrap();
             damaged_path.get_or_insert(checkpoint.files[0].path.clone());
         }
-        writer.apply_operation(Operation::Write(Write {
+        writer.apply_operation(Operation::from_write(Write {
             deletes: ["first-4999", "second-4999"].into_iter().collect(),
             ..Write::default()
         }));

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use slab::Slab;
 use tidegate_core::command::restore::{RestoreCommit, RestoredAlias};
-use tidegate_core::command::{CommandOutcome, Condition, Operation, StagingProgress};
+use tidegate_core::command::{
+    CollectionDefinition, CommandOutcome, Condition, Operation, StagingProgress,
+};
 use tidegate_core::limits::MAX_DIMENSION;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{
@@ -139,13 +141,7 @@ impl State {
                 self.timestamp = proposed.max(self.timestamp.next());
                 results.push(match command {
                     Ok(command) => match command.operation {
-                        Operation::Staged(staged) => {
-                            self.apply_staged(command, staged, None, registry)
-                        }
-                        Operation::BoundedStaged {
-                            staged,
-                            max_row_bytes,
-                        } => self.apply_staged(command, staged, Some(max_row_bytes), registry),
+                        Operation::Staged(staged) => self.apply_staged(command, staged, registry),
                         _ => self.apply_at_most_once(command, registry),
                     }
                     .inspect(|_| {
@@ -169,12 +165,12 @@ impl State {
     /// Overlaps the cache misses of different commands. A large write prefetches its own rows.
     fn prefetch_single_rows(&self, commands: &[Result<Command<'_>>]) {
         prefetch_rows(commands.iter().flatten().filter_map(|command| {
-            let Operation::Write(write) = &command.operation else {
+            let Operation::ChangeRows(changes) = &command.operation else {
                 return None;
             };
             Some((
                 &self.tables[self.find_key(command.collection)?],
-                iterate_ids(write).next()?,
+                iterate_ids(&changes.write).next()?,
             ))
         }));
     }
@@ -244,7 +240,7 @@ impl State {
         }
         let window_check = self.requests.lock().check_window(id, outcome.timestamp);
         let current_error = match command.operation {
-            Operation::Staged(_) | Operation::BoundedStaged { .. } => window_check.err(),
+            Operation::Staged(_) => window_check.err(),
             _ => window_check.and_then(|()| self.plan(command)).err(),
         };
         Err(current_error.filter(|error| error.code == code).unwrap_or_else(|| {
@@ -263,39 +259,25 @@ impl State {
         let get_key = || existing_key.ok_or_else(|| Error::collection_not_found(name));
         let get_existing = || existing_key.map(|key| &*self.tables[key].collection);
         match &command.operation {
-            Operation::Write(write) => {
+            Operation::ChangeRows(changes) => {
                 let key = get_key()?;
-                Ok(Plan::Write(
-                    key,
-                    WritePlan::prepare(&self.tables[key], write, &self.preparation)?,
-                ))
-            }
-            Operation::ConditionalWrite(write) => {
-                let key = get_key()?;
-                let plan = WritePlan::prepare_conditional(&self.tables[key], write)?;
-                self.check_other_collections(&write.conditions, &plan)?;
+                let get_version = || self.catalog.get_cluster_version();
+                let plan =
+                    WritePlan::prepare(&self.tables[key], changes, get_version, &self.preparation)?;
+                self.check_other_collections(&changes.conditions, &plan)?;
                 Ok(Plan::Write(key, plan))
             }
-            Operation::ChangeRows { changes, .. }
-            | Operation::BoundedChangeRows { changes, .. } => {
-                let key = get_key()?;
-                let (table, version) = (&self.tables[key], self.catalog.get_cluster_version());
-                let plan = WritePlan::prepare_changes(table, changes, version, &self.preparation)?;
-                self.check_other_collections(&changes.base.conditions, &plan)?;
-                Ok(Plan::Write(key, plan))
-            }
-            Operation::Staged(_) | Operation::BoundedStaged { .. } => {
-                unreachable!("a staged write commits as ChangeRows")
-            }
-            Operation::CreateCollection(settings) => {
-                plan_creation(name, *settings, &[], get_existing())
-            }
-            Operation::CreateTextCollection(settings, names) => {
-                plan_creation(name, *settings, names, get_existing())
-            }
-            Operation::SetTextAttributes(names) => {
-                get_key().map(|key| Plan::SetTextAttributes(key, names))
-            }
+            Operation::Staged(_) => unreachable!("a staged write commits as ChangeRows"),
+            Operation::DefineCollection(CollectionDefinition {
+                settings,
+                text_attributes,
+            }) => match (settings, text_attributes.as_deref()) {
+                (Some(settings), names) => {
+                    plan_creation(name, *settings, names.unwrap_or_default(), get_existing())
+                }
+                (None, Some(names)) => get_key().map(|key| Plan::SetTextAttributes(key, names)),
+                (None, None) => get_key().map(|_| Plan::NoChange),
+            },
             Operation::DropCollection => {
                 let consequence = "delete the alias, or the collection by its own name";
                 self.refuse_alias(name, ErrorCode::FailedPrecondition, consequence)?;
@@ -317,11 +299,7 @@ impl State {
                 }
             },
             Operation::SetIndexKind(kind) => get_key().map(|key| Plan::SetIndexKind(key, *kind)),
-            Operation::CommitRestore(commit) => {
-                self.check_restore(commit, &[])?;
-                Ok(Plan::CommitRestore(commit, &[]))
-            }
-            Operation::CommitRestoreWithAliases(commit, aliases) => {
+            Operation::CommitRestore(commit, aliases) => {
                 self.check_restore(commit, aliases)?;
                 Ok(Plan::CommitRestore(commit, aliases))
             }
@@ -336,9 +314,9 @@ impl State {
     #[inline]
     fn apply(&mut self, command: &Command<'_>, registry: &PinRegistry) -> Result<CommandOutcome> {
         match &command.operation {
-            Operation::ChangeRows { changes, .. }
-            | Operation::BoundedChangeRows { changes, .. }
-                if self.is_recording_results() =>
+            Operation::ChangeRows(changes)
+                if !(changes.is_plain() || changes.has_version_1_semantics)
+                    && self.is_recording_results() =>
             {
                 self.apply_with_first_result(command, changes, registry)
             }
@@ -359,13 +337,10 @@ impl State {
         command: &Command<'_>,
         registry: &PinRegistry,
     ) -> Result<CommandOutcome> {
-        if let Operation::BoundedChangeRows {
-            changes,
-            max_row_bytes,
-            ..
-        } = &command.operation
+        if let Operation::ChangeRows(changes) = &command.operation
+            && let Some(max_row_bytes) = changes.max_row_bytes
             && let Some(key) = self.find_key(command.collection)
-            && measure_updated_rows(&self.tables[key], changes) > *max_row_bytes
+            && measure_updated_rows(&self.tables[key], changes) > max_row_bytes
         {
             return Ok(self.create_too_large_outcome());
         }

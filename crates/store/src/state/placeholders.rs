@@ -41,20 +41,15 @@ impl State {
     #[cold]
     pub(super) fn report_uncertain_write(&mut self, command: &Command<'_>) {
         let changes = match &command.operation {
-            Operation::ChangeRows { changes, .. }
-            | Operation::BoundedChangeRows { changes, .. } => changes,
-            Operation::ConditionalWrite(write) => &RowChanges {
-                base: write.clone(),
-                ..RowChanges::default()
-            },
+            Operation::ChangeRows(changes) if !changes.is_plain() => changes,
             _ => return,
         };
         if !self.has_placeholder_rows() {
             return;
         }
         let ids = Vec::from_iter(
-            iterate_ids(&changes.base.write)
-                .chain(changes.base.updates.iter().map(|update| update.id))
+            iterate_ids(&changes.write)
+                .chain(changes.updates.iter().map(|update| update.id))
                 .chain(changes.conditional_deletes.iter().copied()),
         );
         let causes = match self.has_first_result() {
@@ -79,7 +74,7 @@ impl State {
             timestamp = %self.timestamp,
             request_id = command.request_id.map(|id| uuid::Uuid::from_bytes(id).to_string()),
             collection = command.collection,
-            delete_filter = changes.base.delete_filter,
+            delete_filter = changes.delete_filter,
             ?ids,
             "a replayed write can differ from its first result: it {cause}, and {result}"
         );
@@ -93,9 +88,9 @@ impl State {
         changes: &RowChanges<'_>,
         ids: &[&str],
     ) -> Vec<String> {
-        let (base, changed_key) = (&changes.base, self.find_key(collection));
+        let changed_key = self.find_key(collection);
         let [delete_filter, delete_if, scope] =
-            [base.delete_filter, changes.delete_if, changes.scope]
+            [changes.delete_filter, changes.delete_if, changes.scope]
                 .map(|json| json.map(Filter::parse));
         let describe_input = |(collection_id, id): &(CollectionId, String)| {
             let (key, id) = (self.find_table_key(*collection_id)?, id.as_str());
@@ -112,11 +107,14 @@ impl State {
             };
             let is_changed = changed_key == Some(key);
             let is_in_scope_test = (is_changed && ids.contains(&id))
-                || base.conditions.iter().any(|condition| condition.id == id);
+                || changes
+                    .conditions
+                    .iter()
+                    .any(|condition| condition.id == id);
             let is_input = (is_in_scope_test && is_read_by(&scope))
                 || (is_changed
                     && (is_read_by(&delete_filter)
-                        || base.updates.iter().any(|update| update.id == id)
+                        || changes.updates.iter().any(|update| update.id == id)
                         || (changes.conditional_deletes.contains(&id) && is_read_by(&delete_if))));
             is_input.then(|| {
                 format!(

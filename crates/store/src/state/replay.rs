@@ -58,7 +58,7 @@ impl State {
         if let Some(matches) = first_matches {
             filters.set_first_matches(matches);
         }
-        if changes.base.delete_filter.is_some() {
+        if changes.delete_filter.is_some() {
             self.first_results.record_filter_delete(self.timestamp);
         }
         let result = self.apply_command(command, registry);
@@ -68,7 +68,7 @@ impl State {
         }
         let matches = filters.take_long_matches();
         let has_matches = matches.iter().any(|keys| !keys.is_empty());
-        let has_updates = !changes.base.updates.is_empty();
+        let has_updates = !changes.updates.is_empty();
         let first_result = match &result {
             _ if stored.is_some() => return result,
             Ok(outcome) if outcome.progress == StagingProgress::RowsTooLarge => {

@@ -107,7 +107,6 @@ impl State {
         &mut self,
         command: &Command<'_>,
         staged: StagedCommand<'_>,
-        max_row_bytes: Option<usize>,
         registry: &PinRegistry,
     ) -> Result<CommandOutcome> {
         let key = format!("{KEY_PREFIX}{:032x}", staged.write_id);
@@ -161,13 +160,17 @@ impl State {
                     self.prepared_writes.0.insert(key, write);
                     self.discard_excess_preparations();
                     outcome.progress = progress?;
-                    if max_row_bytes.is_some_and(|max_bytes| row_bytes > max_bytes) {
+                    if staged
+                        .max_row_bytes
+                        .is_some_and(|max_bytes| row_bytes > max_bytes)
+                    {
                         outcome.progress = StagingProgress::RowsTooLarge;
                     }
                 }
             }
             StagedAction::Commit { part_count, .. } => {
-                let result = self.commit_staged(command, &key, part_count, max_row_bytes, registry);
+                let result =
+                    self.commit_staged(command, &key, part_count, staged.max_row_bytes, registry);
                 self.remove_staged_write(&key);
                 return result;
             }
@@ -189,15 +192,14 @@ impl State {
         if parts.len() != part_count as usize {
             return Err(create_missing_parts_error());
         }
-        let mut changes = RowChanges::default();
-        for part in &parts {
-            changes.append_part(decode_part(part));
-        }
-        let cost = command.operation.estimate_cost();
+        let changes = RowChanges {
+            max_row_bytes,
+            ..RowChanges::join_parts(parts.iter().map(|part| decode_part(part)))
+        };
         let command = Command {
             request_id: command.request_id,
             collection: command.collection,
-            operation: Operation::from_changes(changes, cost, max_row_bytes),
+            operation: Operation::ChangeRows(changes),
         };
         let Some(mut write) = self.take_prepared_write(key, command.collection) else {
             return self.apply_at_most_once(&command, registry);

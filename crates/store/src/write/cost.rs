@@ -29,7 +29,7 @@ pub(super) fn measure_row(row: Row<'_>) -> usize {
 
 /// Returns the size of the live rows that `changes` updates.
 pub(crate) fn measure_updated_rows(table: &TableWriter, changes: &RowChanges<'_>) -> usize {
-    let updates = &changes.base.updates;
+    let updates = &changes.updates;
     let rows = updates.iter().enumerate().filter_map(|(index, update)| {
         prefetch_group(table, updates, index, |update| update.id);
         table.find_live_row(update.id)
@@ -54,8 +54,7 @@ impl Snapshot {
         collection: &str,
         changes: &RowChanges<'_>,
     ) -> Option<Duration> {
-        let base = &changes.base;
-        if base.delete_filter.is_some() {
+        if changes.delete_filter.is_some() {
             return None;
         }
         let table = self.find_table(collection);
@@ -71,8 +70,8 @@ impl Snapshot {
             total += cost;
             (total <= MAX_COMMAND_COST).then_some(())
         };
-        add_cost(base.write.estimate_cost() + ROW_COST * base.conditions.len() as u32)?;
-        for update in &base.updates {
+        add_cost(changes.write.estimate_cost() + ROW_COST * changes.conditions.len() as u32)?;
+        for update in &changes.updates {
             let attribute_bytes = get_attribute_bytes(update.id) + update.attributes.len();
             add_cost(estimate_update_cost(dimension, attribute_bytes))?;
         }
@@ -85,8 +84,8 @@ impl Snapshot {
         }
         if let Some(json) = changes.scope {
             let scope = Filter::parse(json).ok()?;
-            let ids = iterate_changed_ids(base, &changes.conditional_deletes);
-            for id in ids.chain(base.conditions.iter().map(|condition| condition.id)) {
+            let ids = iterate_changed_ids(changes);
+            for id in ids.chain(changes.conditions.iter().map(|condition| condition.id)) {
                 // Here an absent row is free, or else every batch of inserts would be staged.
                 let row = table.and_then(|table| table.get_row(table.find_by_id(id)?));
                 let attribute_bytes = row.map_or(0, |row| row.attributes.get_size_bytes());

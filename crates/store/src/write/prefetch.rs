@@ -26,7 +26,7 @@ fn visit_read_fields(
     visit: fn(StoredBytes<'_>),
 ) {
     let find_row = |id| table.get_row(table.find_by_id(id)?);
-    let updates = changes.base.updates.iter();
+    let updates = changes.updates.iter();
     for (update, row) in updates.filter_map(|update| Some((update, find_row(update.id)?))) {
         visit(row.vector.get_stored_bytes());
         if let Some(bytes) = row.attributes.get_long_bytes()
@@ -94,9 +94,8 @@ impl Snapshot {
             })
         };
         match &command.operation {
-            Operation::ChangeRows { changes, .. }
-            | Operation::BoundedChangeRows { changes, .. } => prefetch_changes(changes),
-            Operation::Staged(staged) | Operation::BoundedStaged { staged, .. } => {
+            Operation::ChangeRows(changes) => prefetch_changes(changes),
+            Operation::Staged(staged) => {
                 if let StagedAction::AddPart { part, .. } = staged.action {
                     RowChanges::decode_part(part)
                         .iter()

@@ -127,10 +127,10 @@ impl Preparation {
         };
         while let Some(part) = parts.get(self.part_index) {
             let part = decode_part(part);
-            let (upserts, deletes) = (&part.base.write.upserts, &part.conditional_deletes);
+            let (upserts, deletes) = (&part.write.upserts, &part.conditional_deletes);
             if let Some(scope) = &filters.write_scope {
                 let tested_count = self.scope_results.len() - self.scope_offset;
-                for id in iterate_changed_ids(&part.base, deletes).skip(tested_count) {
+                for id in iterate_changed_ids(&part).skip(tested_count) {
                     if budget.is_zero() {
                         return Ok(StagingProgress::Incomplete);
                     }
@@ -147,8 +147,7 @@ impl Preparation {
                     self.prepare_upsert(table, upsert, &mut budget);
                 } else if let Some(id) = deletes.get(index - upserts.len()) {
                     self.prepare_delete(table, id, &filters, &mut budget);
-                } else if let Some(update) =
-                    part.base.updates.get(index - upserts.len() - deletes.len())
+                } else if let Some(update) = part.updates.get(index - upserts.len() - deletes.len())
                 {
                     if !may_update {
                         return Ok(StagingProgress::Blocked);
@@ -185,7 +184,7 @@ impl Preparation {
             self.filters = parser.get_result().transpose()?;
         } else if self.filters.is_none() {
             let part = decode_part(first_part);
-            let texts = part.base.delete_filter.into_iter().chain(part.delete_if);
+            let texts = part.delete_filter.into_iter().chain(part.delete_if);
             self.filter_bytes = texts.map(estimate_parsed_bytes).sum();
             if estimate_parse_cost(&part) <= MAX_COMMAND_COST / 16 {
                 self.filters = Some(Arc::new(WriteFilters::parse(&part, version)?));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidegate_core::command::ConditionalWrite;
+use tidegate_core::command::RowChanges;
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
 
@@ -14,12 +14,11 @@ use crate::table::TableWriter;
 
 /// Returns the ids of the rows that a write changes, in the order in which its parts have them.
 pub(super) fn iterate_changed_ids<'a>(
-    write: &'a ConditionalWrite<'_>,
-    conditional_deletes: &'a [&str],
+    changes: &'a RowChanges<'_>,
 ) -> impl Iterator<Item = &'a str> {
-    iterate_ids(&write.write)
-        .chain(conditional_deletes.iter().copied())
-        .chain(write.updates.iter().map(|update| update.id))
+    iterate_ids(&changes.write)
+        .chain(changes.conditional_deletes.iter().copied())
+        .chain(changes.updates.iter().map(|update| update.id))
 }
 
 /// Returns `PERMISSION_DENIED` if one of `ids` is that of a row outside of `scope`.

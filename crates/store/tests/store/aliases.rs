@@ -32,7 +32,7 @@ fn apply_to<'a>(
 fn create_collections(writer: &mut StoreWriter, names: &[&str]) {
     for name in names {
         let settings = CollectionSettings::new(1, Metric::L2);
-        apply_to(writer, name, Operation::CreateCollection(settings)).unwrap();
+        apply_to(writer, name, Operation::from_settings(settings)).unwrap();
     }
 }
 
@@ -42,12 +42,8 @@ fn resolve_name<'a>(snapshot: &'a Snapshot, name: &str) -> Option<&'a str> {
 
 fn create_upsert<'a>(conditions: &[Condition<'a>]) -> RowChanges<'a> {
     let mut changes = RowChanges::default();
-    changes
-        .base
-        .write
-        .upserts
-        .push(Upsert::new("row", &[1.0], "{}"));
-    changes.base.conditions = conditions.to_vec();
+    changes.write.upserts.push(Upsert::new("row", &[1.0], "{}"));
+    changes.conditions = conditions.to_vec();
     changes
 }
 
@@ -68,7 +64,7 @@ fn an_alias_moves_atomically_and_survives_a_restart_and_a_state_transfer() {
         apply_to(&mut source, current, Operation::SetAlias("live")).unwrap();
         // The receiver then updates the former collection while that still lists the alias.
         let names = vec!["body".to_owned()];
-        apply_to(&mut source, former, Operation::SetTextAttributes(names)).unwrap();
+        apply_to(&mut source, former, Operation::from_text_attributes(names)).unwrap();
         assert_eq!(resolve_name(&earlier, "live"), Some(former));
         assert_eq!(
             resolve_name(&source_store.pin_latest(), "live"),
@@ -121,7 +117,7 @@ fn a_restore_sets_its_aliases_and_keeps_those_of_replaced_collections() {
         apply_to(
             &mut writer,
             "",
-            Operation::CommitRestoreWithAliases(commit, vec![alias]),
+            Operation::CommitRestore(commit, vec![alias]),
         )
     };
     for (name, alias, is_replacing, expected_code) in [
@@ -149,17 +145,18 @@ fn a_staged_write_resolves_its_alias_and_tests_other_collections_at_its_commit()
         let (store, mut writer) = Store::open_in_memory();
         create_collections(&mut writer, &["source", "a", "b"]);
         apply_to(&mut writer, "a", Operation::SetAlias("live")).unwrap();
-        let upsert = Operation::Write(create_upsert(&[]).base.write);
+        let upsert = Operation::from_write(create_upsert(&[]).write);
         let version = apply_to(&mut writer, "source", upsert.clone()).unwrap();
         let condition = Condition {
             collection: Some("source"),
             ..Condition::new("row", version)
         };
-        let part = &create_upsert(&[condition]).encode_part();
+        let part = &create_upsert(&[condition]).encode_part(tidegate_core::ClusterVersion::CURRENT);
         let create_step = |action| {
             Operation::Staged(StagedCommand {
                 write_id: 1,
                 action,
+                max_row_bytes: None,
             })
         };
         let budget = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rand::prelude::*;
-use tidegate_core::command::{ConditionalWrite, Operation};
+use tidegate_core::command::{Operation, RowChanges};
 use tidegate_core::{ClusterVersion, ErrorCode, IndexKind, Timestamp};
 use tidegate_store::file::simulate_full_disk;
 use tidegate_store::{Checkpoint, Store, StoreOptions, StoreWriter};
@@ -387,9 +387,10 @@ fn version_1_files_load() {
 fn filter_scans_make_a_checkpoint_due_but_need_no_disk_space() {
     let directory = tempfile::tempdir().unwrap();
     let (mut writer, _) = create_saved_store(directory.path(), 20_000, 2);
-    let command = encode(Operation::ConditionalWrite(ConditionalWrite {
+    let command = encode(Operation::ChangeRows(RowChanges {
         delete_filter: Some(r#"{"value":7}"#),
-        ..ConditionalWrite::default()
+        has_version_1_semantics: true,
+        ..RowChanges::default()
     }));
     for _ in 0..300 {
         apply(&mut writer, &command).unwrap();

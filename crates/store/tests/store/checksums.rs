@@ -20,7 +20,7 @@ fn encode_rows(rows: &[(&str, [f32; 2], &str)]) -> Vec<u8> {
     let upserts = rows
         .iter()
         .map(|(id, vector, attributes)| Upsert::new(id, vector, attributes));
-    encode(Operation::Write(Write {
+    encode(Operation::from_write(Write {
         upserts: upserts.collect(),
         ..Write::default()
     }))

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use tidegate_core::command::{
-    AttributeUpdate, Condition, ConditionalWrite, MetadataUpdate, Operation, Upsert, Write,
+    AttributeUpdate, Condition, MetadataUpdate, Operation, RowChanges, Upsert, Write,
 };
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::{ErrorCode, Timestamp};
@@ -73,7 +73,7 @@ fn refused_write_names_the_field_and_changes_nothing() {
             upserts: [valid, upsert].into_iter().collect(),
             deletes: ["old"].into(),
         };
-        let error = apply(&mut writer, &encode(Operation::Write(write))).unwrap_err();
+        let error = apply(&mut writer, &encode(Operation::from_write(write))).unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidArgument);
         assert!(error.message.starts_with(expected), "{error}");
         assert_eq!(store.pin_latest().compute_digest(), digest);
@@ -134,9 +134,10 @@ fn update_keeps_exact_numbers_and_respects_the_size_limit() {
         }];
         apply(
             &mut writer,
-            &encode(Operation::ConditionalWrite(ConditionalWrite {
+            &encode(Operation::ChangeRows(RowChanges {
                 updates,
-                ..Default::default()
+                has_version_1_semantics: true,
+                ..RowChanges::default()
             })),
         )
     };
@@ -167,11 +168,12 @@ fn filter_deletes_from_a_large_table_at_one_timestamp() {
     upsert_rows(&mut writer, 0..80_000, 1, 2);
     upsert_rows(&mut writer, (0..80_000).step_by(4), 2, 2);
     let (subscription, _) = store.subscribe(std::sync::Arc::new(RecordingListener::default()));
-    let write = ConditionalWrite {
+    let write = RowChanges {
         delete_filter: Some(r#"{"value":{"$lt":2}}"#),
-        ..Default::default()
+        has_version_1_semantics: true,
+        ..RowChanges::default()
     };
-    let timestamp = apply(&mut writer, &encode(Operation::ConditionalWrite(write))).unwrap();
+    let timestamp = apply(&mut writer, &encode(Operation::ChangeRows(write))).unwrap();
     let count_rows = |timestamp| {
         subscription
             .pin(timestamp)
@@ -194,7 +196,7 @@ fn filter_deletes_from_a_large_table_at_one_timestamp() {
 fn mutated_commands_are_applied_or_refused_without_a_panic() {
     let mut random = StdRng::seed_from_u64(1);
     let (store, mut writer) = Store::open_in_memory();
-    let conditional_write = encode(Operation::ConditionalWrite(ConditionalWrite {
+    let conditional_write = encode(Operation::ChangeRows(RowChanges {
         write: Write {
             deletes: ["b"].into(),
             ..Write::default()
@@ -209,6 +211,8 @@ fn mutated_commands_are_applied_or_refused_without_a_panic() {
             commit_timestamp: Timestamp::ZERO,
         }],
         delete_filter: Some(r#"{"value":{"$in":[3,"x"]}}"#),
+        has_version_1_semantics: true,
+        ..RowChanges::default()
     }));
     let templates = [
         encode_creation(2),

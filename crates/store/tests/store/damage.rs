@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidegate_core::ClusterVersion;
-use tidegate_core::command::{AttributeUpdate, ConditionalWrite, Operation, RowChanges};
+use tidegate_core::command::{AttributeUpdate, Operation, RowChanges};
 use tidegate_store::{Row, Store, StoreOptions, VersionSource};
 
 use crate::records::{LAYOUTS, check_restart, create_notes, list_paths, upsert_notes};
@@ -109,9 +109,10 @@ fn another_version_repairs_nothing_and_the_next_start_reports_the_damage() {
     store.start_scrubbing(create_source(peer)).unwrap();
     let (directory, expected) = (directories[0].path(), store.pin_latest().compute_digest());
     damage_first_row(directory);
-    let update = encode(Operation::ConditionalWrite(ConditionalWrite {
+    let update = encode(Operation::ChangeRows(RowChanges {
         updates: [FIRST_ROW_UPDATE].into_iter().collect(),
-        ..ConditionalWrite::default()
+        has_version_1_semantics: true,
+        ..RowChanges::default()
     }));
     assert!(catch_unwind(AssertUnwindSafe(|| apply(&mut writer, &update))).is_err());
     drop((store, writer));
@@ -296,11 +297,11 @@ fn an_update_does_not_need_the_damaged_string_that_it_replaces() {
     let add_title = format!(r#"{{"title":"{}"}}"#, "title ".repeat(50));
     let encode_update = |attributes| {
         let mut changes = RowChanges::default();
-        (changes.base.updates).push(AttributeUpdate {
+        (changes.updates).push(AttributeUpdate {
             id: "0",
             attributes,
         });
-        encode(Operation::from_changes(changes, Duration::ZERO, None))
+        encode(Operation::ChangeRows(changes))
     };
     for layout in LAYOUTS {
         let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());

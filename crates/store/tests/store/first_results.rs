@@ -32,7 +32,7 @@ fn create_sole_member(directory: &Path) -> StoreWriter {
         upserts: [Upsert::new("damaged", &[1.0; 4], &attributes)].into(),
         ..Write::default()
     };
-    apply(&mut writer, &encode(Operation::Write(write))).unwrap();
+    apply(&mut writer, &encode(Operation::from_write(write))).unwrap();
     writer.write_checkpoint(Vec::new()).unwrap();
     writer.set_sole_member(true);
     writer.start_result_recording();
@@ -76,27 +76,24 @@ fn apply_log(
 }
 
 fn encode_changes(changes: RowChanges<'_>, max_row_bytes: Option<usize>) -> Vec<u8> {
-    encode(Operation::from_changes(
-        changes,
-        Duration::ZERO,
+    encode(Operation::ChangeRows(RowChanges {
         max_row_bytes,
-    ))
+        ..changes
+    }))
 }
 
 fn create_filter_delete(filter: &str) -> RowChanges<'_> {
-    let mut changes = RowChanges::default();
-    changes.base.delete_filter = Some(filter);
-    changes
+    RowChanges {
+        delete_filter: Some(filter),
+        ..RowChanges::default()
+    }
 }
 
 /// Returns a write that updates the damaged row, and inserts the row `new`.
 fn create_update(attributes: &str) -> RowChanges<'_> {
     let (mut changes, id) = (RowChanges::default(), "damaged");
-    changes
-        .base
-        .updates
-        .push(AttributeUpdate { id, attributes });
-    (changes.base.write.upserts).push(Upsert::new("new", &[2.0; 4], "{}"));
+    changes.updates.push(AttributeUpdate { id, attributes });
+    (changes.write.upserts).push(Upsert::new("new", &[2.0; 4], "{}"));
     changes
 }
 
@@ -107,10 +104,14 @@ fn list_filter_writes(filter: &str) -> Vec<Vec<Vec<u8>>> {
         ..RowChanges::default()
     };
     let mut update = create_update("{}");
-    update.base.delete_filter = Some(filter);
+    update.delete_filter = Some(filter);
     let encode_action = |action| {
         let write_id = 1;
-        encode(Operation::Staged(StagedCommand { write_id, action }))
+        encode(Operation::Staged(StagedCommand {
+            write_id,
+            action,
+            max_row_bytes: None,
+        }))
     };
     let (budget, part_count, id_count) = (Duration::from_millis(4), 1, 0);
     let staged = vec![
@@ -133,7 +134,7 @@ fn a_replay_over_a_placeholder_has_the_first_results() {
         scope: Some(&scope),
         ..RowChanges::default()
     };
-    scoped_delete.base.write.deletes.push("damaged");
+    scoped_delete.write.deletes.push("damaged");
     let large_attributes = json!({"large": "x".repeat(MAX_ATTRIBUTES_BYTES - 500)}).to_string();
     let other_writes = [
         encode_changes(scoped_delete, None),

@@ -10,7 +10,7 @@ use crate::support::*;
 const VALUE: u32 = 2049;
 
 fn encode_float16_creation(dimension: usize) -> Vec<u8> {
-    encode(Operation::CreateCollection(CollectionSettings {
+    encode(Operation::from_settings(CollectionSettings {
         vector_type: VectorType::Float16,
         ..CollectionSettings::new(dimension, Metric::L2)
     }))

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use rand::prelude::*;
-use tidegate_core::command::{
-    AttributeUpdate, Condition, ConditionalWrite, Operation, Upsert, Write,
-};
+use tidegate_core::command::{AttributeUpdate, Condition, Operation, RowChanges, Upsert, Write};
 use tidegate_core::{
     CollectionId, CollectionSettings, Command, ErrorCode, IndexKind, Metric, RowKey, Timestamp,
 };
@@ -77,7 +75,8 @@ impl Model {
 
     fn apply(&mut self, command: Command<'_>) -> Outcome {
         let (name, timestamp) = (command.collection.to_owned(), self.timestamp);
-        if let Operation::CreateCollection(settings) = command.operation {
+        if let Operation::DefineCollection(definition) = &command.operation {
+            let settings = definition.settings.unwrap();
             let collection = Collection {
                 id: CollectionId(timestamp),
                 name: name.clone(),
@@ -95,36 +94,10 @@ impl Model {
         let (collection, rows) = self.tables.get_mut(&name).ok_or(ErrorCode::NotFound)?;
         let dimension = collection.settings.dimension;
         match command.operation {
-            Operation::CreateCollection(_) | Operation::DropCollection => {
-                drop(self.tables.remove(&name))
-            }
+            Operation::DropCollection => drop(self.tables.remove(&name)),
             Operation::SetIndexKind(kind) => collection.index_kind = kind,
-            Operation::Write(write) => {
-                apply_write(
-                    rows,
-                    &ConditionalWrite {
-                        write,
-                        ..Default::default()
-                    },
-                    dimension,
-                    timestamp,
-                )?;
-            }
-            Operation::ConditionalWrite(write) => apply_write(rows, &write, dimension, timestamp)?,
-            Operation::SetMetadata(_) => unreachable!("the generator writes no metadata"),
-            Operation::CommitRestore(_) => unreachable!("the generator restores nothing"),
-            Operation::ChangeRows { .. }
-            | Operation::Staged(_)
-            | Operation::CreateTextCollection(..)
-            | Operation::SetTextAttributes(_)
-            | Operation::SetAlias(_)
-            | Operation::DeleteAlias
-            | Operation::CommitRestoreWithAliases(..)
-            | Operation::SetKey(_)
-            | Operation::BoundedChangeRows { .. }
-            | Operation::BoundedStaged { .. } => {
-                unreachable!("the generator writes at cluster version 1")
-            }
+            Operation::ChangeRows(write) => apply_write(rows, &write, dimension, timestamp)?,
+            operation => unreachable!("the generator has no {operation:?}"),
         }
         Ok(timestamp)
     }
@@ -132,7 +105,7 @@ impl Model {
 
 fn apply_write(
     rows: &mut BTreeMap<String, ModelRow>,
-    write: &ConditionalWrite<'_>,
+    write: &RowChanges<'_>,
     dimension: usize,
     commit_timestamp: Timestamp,
 ) -> Result<(), ErrorCode> {
@@ -233,13 +206,13 @@ fn generate_command(random: &mut StdRng, model: &Model) -> Vec<u8> {
     let operation = match random.random_range(0..400) {
         0 => Operation::DropCollection,
         1..4 => Operation::SetIndexKind(random.random_bool(0.5).then_some(IndexKind::Partitioned)),
-        4..24 => Operation::CreateCollection(CollectionSettings::new(dimension, Metric::Dot)),
+        4..24 => Operation::from_settings(CollectionSettings::new(dimension, Metric::Dot)),
         24..100 => {
             let row = table
                 .and_then(|(_, rows)| rows.get(&ids[6]))
                 .filter(|_| random.random_bool(0.8));
             let commit_timestamp = row.map_or(Timestamp::ZERO, |row| row.commit_timestamp);
-            Operation::ConditionalWrite(ConditionalWrite {
+            Operation::ChangeRows(RowChanges {
                 write,
                 updates: random
                     .random_bool(0.5)
@@ -255,9 +228,11 @@ fn generate_command(random: &mut StdRng, model: &Model) -> Vec<u8> {
                     commit_timestamp,
                 }],
                 delete_filter: random.random_bool(0.2).then_some(team.as_str()),
+                has_version_1_semantics: true,
+                ..RowChanges::default()
             })
         }
-        _ => Operation::Write(write),
+        _ => Operation::from_write(write),
     };
     let skew_ms = if random.random_bool(0.1) {
         200_000

@@ -5,9 +5,7 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 use tidegate_core::ClusterVersion;
-use tidegate_core::command::{
-    AttributeUpdate, ConditionalWrite, Operation, RowChanges, Upsert, Write,
-};
+use tidegate_core::command::{AttributeUpdate, Operation, RowChanges, Upsert, Write};
 use tidegate_store::{Store, StoreWriter};
 
 use crate::records::{LAYOUTS, create_notes, damage_text};
@@ -25,7 +23,7 @@ fn open_damaged_store(directory: &Path) -> StoreWriter {
         upserts: [Upsert::new("damaged", &[1.0; 4], &attributes)].into(),
         ..Write::default()
     };
-    apply(&mut writer, &encode(Operation::Write(write))).unwrap();
+    apply(&mut writer, &encode(Operation::from_write(write))).unwrap();
     writer.write_checkpoint(Vec::new()).unwrap();
     drop(writer);
     damage_text(directory, "lost ");
@@ -41,27 +39,25 @@ fn open_damaged_store(directory: &Path) -> StoreWriter {
 fn replay_changes(writer: &mut StoreWriter, changes: RowChanges<'_>) -> String {
     let file = tempfile::NamedTempFile::new().unwrap();
     let subscriber = tracing_subscriber::fmt().with_writer(file.reopen().unwrap());
-    let command = encode(Operation::from_changes(changes, Default::default(), None));
+    let command = encode(Operation::ChangeRows(changes));
     let _ = tracing::subscriber::with_default(subscriber.finish(), || apply(writer, &command));
     fs::read_to_string(file.path()).unwrap()
 }
 
 fn create_filter_delete(filter: &str) -> RowChanges<'_> {
-    let mut changes = RowChanges::default();
-    changes.base.delete_filter = Some(filter);
-    changes
+    RowChanges {
+        delete_filter: Some(filter),
+        ..RowChanges::default()
+    }
 }
 
 /// Returns a write that updates the row `id` and deletes the row `2`.
 fn create_update(id: &str) -> RowChanges<'_> {
     let attributes = r#"{"seen":true}"#;
-    let mut base = ConditionalWrite::default();
-    base.updates.push(AttributeUpdate { id, attributes });
-    base.write.deletes.push("2");
-    RowChanges {
-        base,
-        ..RowChanges::default()
-    }
+    let mut changes = RowChanges::default();
+    changes.updates.push(AttributeUpdate { id, attributes });
+    changes.write.deletes.push("2");
+    changes
 }
 
 #[test]
@@ -95,7 +91,7 @@ fn writes_that_can_depend_on_a_lost_string_are_logged_with_their_rows() {
         scope: Some(r#"{"text":"x"}"#),
         ..RowChanges::default()
     };
-    scoped_delete.base.write.deletes.push("damaged");
+    scoped_delete.write.deletes.push("damaged");
     for changes in [
         create_filter_delete(filter),
         conditional_delete,

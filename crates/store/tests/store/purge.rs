@@ -159,11 +159,7 @@ fn a_purge_waits_until_the_parts_of_an_abandoned_write_have_left_the_files() {
     let (store, mut writer) = open_store(directory.path());
     create_rows(&mut writer, 1, 4);
     let (vector, mut changes) = ([DELETED_VALUE as f32; 4], RowChanges::default());
-    changes
-        .base
-        .write
-        .upserts
-        .push(Upsert::new("a", &vector, "{}"));
+    changes.write.upserts.push(Upsert::new("a", &vector, "{}"));
     apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
     apply(&mut writer, &encode(Operation::DropCollection)).unwrap();
     let timestamp = write_checkpoint(&mut writer);
@@ -262,7 +258,7 @@ fn deleting_a_few_long_rows_releases_their_disk_space() {
             upserts: [Upsert::new(id, &[1.0], &attributes)].into(),
             ..Write::default()
         };
-        apply(&mut writer, &encode(Operation::Write(write))).unwrap();
+        apply(&mut writer, &encode(Operation::from_write(write))).unwrap();
         upsert_rows(&mut writer, first_id..first_id + 4, LIVE_VALUE, 1);
     }
     write_checkpoint(&mut writer);

@@ -41,7 +41,7 @@ pub fn upsert_notes(
             upserts: [Upsert::new(&id, &vector, &attributes)].into(),
             ..Write::default()
         };
-        apply(writer, &encode(Operation::Write(write))).unwrap();
+        apply(writer, &encode(Operation::from_write(write))).unwrap();
     }
 }
 

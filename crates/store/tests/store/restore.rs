@@ -30,10 +30,13 @@ fn encode_commit(collections: &[(&str, &str, u64)], is_replacing: bool) -> Vec<u
         name,
         row_count,
     };
-    encode(Operation::CommitRestore(RestoreCommit {
-        collections: collections.iter().map(convert_tuple).collect(),
-        is_replacing,
-    }))
+    encode(Operation::CommitRestore(
+        RestoreCommit {
+            collections: collections.iter().map(convert_tuple).collect(),
+            is_replacing,
+        },
+        Vec::new(),
+    ))
 }
 
 fn list_names(snapshot: &Snapshot) -> Vec<String> {

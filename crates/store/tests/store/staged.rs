@@ -20,18 +20,19 @@ fn execute_command(writer: &mut StoreWriter, command: &[u8]) -> Result<CommandOu
 }
 
 fn encode_changes(changes: RowChanges<'_>) -> Vec<u8> {
-    encode(Operation::ChangeRows {
-        changes,
-        cost: Duration::ZERO,
-    })
+    encode(Operation::ChangeRows(changes))
 }
 
 fn encode_action(write_id: u128, action: StagedAction<'_>) -> Vec<u8> {
-    encode(Operation::Staged(StagedCommand { write_id, action }))
+    encode(Operation::Staged(StagedCommand {
+        write_id,
+        action,
+        max_row_bytes: None,
+    }))
 }
 
 pub fn encode_part(write_id: u128, index: u32, changes: &RowChanges<'_>) -> Vec<u8> {
-    let part = &changes.encode_part();
+    let part = &changes.encode_part(ClusterVersion::CURRENT);
     encode_action(write_id, StagedAction::AddPart { index, part })
 }
 
@@ -75,12 +76,12 @@ pub fn create_rows(writer: &mut StoreWriter, row_count: u32, dimension: usize) {
 fn create_changes<'a>(delete_filter: Option<&'a str>, updated_ids: &[&'a str]) -> RowChanges<'a> {
     let mut changes = RowChanges::default();
     let attributes = r#"{"value":2}"#;
-    changes.base.updates.extend(
+    changes.updates.extend(
         updated_ids
             .iter()
             .map(|&id| AttributeUpdate { id, attributes }),
     );
-    changes.base.delete_filter = delete_filter;
+    changes.delete_filter = delete_filter;
     changes
 }
 
@@ -103,11 +104,11 @@ fn an_update_of_a_deleted_row_is_refused_except_in_a_command_of_version_1() {
         (error.code, count_rows(&store)),
         (ErrorCode::FailedPrecondition, 3)
     );
-    apply(
-        &mut writer,
-        &encode(Operation::ConditionalWrite(changes.base)),
-    )
-    .unwrap();
+    let changes = RowChanges {
+        has_version_1_semantics: true,
+        ..changes
+    };
+    apply(&mut writer, &encode_changes(changes)).unwrap();
     assert_eq!(count_rows(&store), 1);
 }
 
@@ -120,7 +121,7 @@ fn a_dotted_name_has_the_meaning_of_the_version_at_the_commit() {
             let mut rows = RowChanges::default();
             for attributes in [r#"{"a.b":1}"#, r#"{"a":{"b":1}}"#] {
                 let upsert = Upsert::new(attributes, &[1.0, 0.0], attributes);
-                rows.base.write.upserts.push(upsert);
+                rows.write.upserts.push(upsert);
             }
             apply(&mut writer, &encode_changes(rows)).unwrap();
             let changes = create_changes(Some(r#"{"a.b":1}"#), &[]);
@@ -252,12 +253,12 @@ fn generate_staged_write(
     ];
     parts[0].delete_if = Some(&delete_if);
     for (part, ids) in parts.iter_mut().zip(ids[3..].chunks(12)) {
-        part.base.write.upserts.extend(
+        part.write.upserts.extend(
             ids[..8]
                 .iter()
                 .map(|id| Upsert::new(id, &vector, &attributes)),
         );
-        part.base.write.deletes.push(ids[8]);
+        part.write.deletes.push(ids[8]);
         part.conditional_deletes.extend(&ids[9..]);
     }
     let mut commands = vec![
@@ -275,8 +276,7 @@ fn generate_staged_write(
             .map(|command| [command, encode_no_op()])
             .collect();
     }
-    let [mut changes, second_part] = parts;
-    changes.append_part(second_part);
+    let changes = RowChanges::join_parts(parts);
     let preparation = commands
         .into_iter()
         .rev()
@@ -350,13 +350,14 @@ fn an_idle_subscriber_keeps_no_parts_of_finished_writes() {
 
 fn add_row_limit(command: &[u8], max_row_bytes: usize) -> Vec<u8> {
     encode(match Command::decode(command).unwrap().operation {
-        Operation::Staged(staged) => Operation::BoundedStaged {
-            staged,
-            max_row_bytes,
-        },
-        Operation::ChangeRows { changes, cost } => {
-            Operation::from_changes(changes, cost, Some(max_row_bytes))
-        }
+        Operation::Staged(staged) => Operation::Staged(StagedCommand {
+            max_row_bytes: Some(max_row_bytes),
+            ..staged
+        }),
+        Operation::ChangeRows(changes) => Operation::ChangeRows(RowChanges {
+            max_row_bytes: Some(max_row_bytes),
+            ..changes
+        }),
         operation => panic!("{operation:?} has no bounded form"),
     })
 }
@@ -510,7 +511,7 @@ fn the_cost_of_a_filter_includes_its_lookups_in_arrays() {
     let ids = Vec::from_iter((0..100).map(|id: u32| id.to_string()));
     let mut rows = RowChanges::default();
     let upserts = ids.iter().map(|id| Upsert::new(id, &[1.0; 2], &attributes));
-    rows.base.write.upserts.extend(upserts);
+    rows.write.upserts.extend(upserts);
     apply(&mut writer, &encode_changes(rows)).unwrap();
 
     // Each filter is short enough to be parsed within a step.
@@ -595,7 +596,7 @@ fn a_scoped_write_changes_no_row_that_other_scopes_share() {
         }));
         apply(&mut writer, &raise).unwrap();
         let mut rows = RowChanges::default();
-        rows.base.write.upserts.extend([
+        rows.write.upserts.extend([
             Upsert::new("own", &[1.0; 2], SCOPE),
             Upsert::new("shared", &[1.0; 2], r#"{"tenant":["a","b"]}"#),
         ]);
@@ -614,8 +615,8 @@ fn a_scoped_write_changes_no_row_that_other_scopes_share() {
 
         let [mut upsert, mut delete, mut delete_if] = [(); 3].map(|()| RowChanges::default());
         let row = Upsert::new("shared", &[1.0; 2], SCOPE);
-        upsert.base.write.upserts.push(row);
-        delete.base.write.deletes.push("shared");
+        upsert.write.upserts.push(row);
+        delete.write.deletes.push("shared");
         delete_if.conditional_deletes.push("shared");
         delete_if.delete_if = Some(SCOPE);
         for changes in [upsert, delete, delete_if, create_changes(None, &["shared"])] {
@@ -623,14 +624,11 @@ fn a_scoped_write_changes_no_row_that_other_scopes_share() {
         }
         // A condition only reads its row.
         let mut changes = create_changes(Some(SCOPE), &[]);
-        changes
-            .base
-            .conditions
-            .push(tidegate_core::command::Condition {
-                collection: None,
-                id: "shared",
-                commit_timestamp,
-            });
+        changes.conditions.push(tidegate_core::command::Condition {
+            collection: None,
+            id: "shared",
+            commit_timestamp,
+        });
         assert_eq!(commit_changes(changes), Ok(Some(1)));
         assert!(store.pin_latest().measure_rows(COLLECTION, &["shared"]) > 0);
     }

@@ -45,7 +45,7 @@ pub fn add_request_id(command: &[u8], request_id: [u8; 16]) -> Vec<u8> {
 }
 
 pub fn encode_creation(dimension: usize) -> Vec<u8> {
-    encode(Operation::CreateCollection(CollectionSettings::new(
+    encode(Operation::from_settings(CollectionSettings::new(
         dimension,
         Metric::L2,
     )))
@@ -57,14 +57,14 @@ pub fn encode_upsert(id: &str, value: u32, dimension: usize) -> Vec<u8> {
         vec![value as f32; dimension],
         format!(r#"{{"value":{value}}}"#),
     );
-    encode(Operation::Write(Write {
+    encode(Operation::from_write(Write {
         upserts: [Upsert::new(id, &vector, &attributes)].into(),
         ..Write::default()
     }))
 }
 
 pub fn encode_delete(id: &str) -> Vec<u8> {
-    encode(Operation::Write(Write {
+    encode(Operation::from_write(Write {
         deletes: [id].into(),
         ..Write::default()
     }))

@@ -35,8 +35,8 @@ fn load_collections(metric: Metric, rows: &Matrix, names: &[&str]) -> (Snapshot,
     let dimension = rows.dimension;
     let create_operations = || {
         [
-            Operation::CreateCollection(CollectionSettings::new(dimension, metric)),
-            Operation::Write(Write {
+            Operation::from_settings(CollectionSettings::new(dimension, metric)),
+            Operation::from_write(Write {
                 upserts: upserts.clone().collect(),
                 ..Write::default()
             }),

@@ -209,7 +209,7 @@ fn encode_write(ids: &[String]) -> Vec<u8> {
     let command = Command {
         request_id: None,
         collection: COLLECTION,
-        operation: Operation::Write(Write {
+        operation: Operation::from_write(Write {
             upserts: ids.iter().map(|id| Upsert::new(id, &[0.0], "{}")).collect(),
             ..Write::default()
         }),

@@ -69,7 +69,7 @@ pub fn start_workload(
         let mut urls = nodes.list_urls();
         urls.truncate(founder_count as usize);
         call_node(&nodes, 0, async |node| node.log.found_cluster(urls).await).await?;
-        let operation = Operation::CreateCollection(CollectionSettings::new(1, Metric::L2));
+        let operation = Operation::from_settings(CollectionSettings::new(1, Metric::L2));
         let command = Command {
             request_id: None,
             collection: COLLECTION,
@@ -110,7 +110,7 @@ pub fn encode_canary_write() -> Vec<u8> {
     let command = Command {
         request_id: None,
         collection: COLLECTION,
-        operation: Operation::Write(write),
+        operation: Operation::from_write(write),
     };
     command.encode()
 }
@@ -168,7 +168,7 @@ impl Session<'_> {
         let command = Command {
             request_id,
             collection: COLLECTION,
-            operation: Operation::Write(write),
+            operation: Operation::from_write(write),
         };
 
         let mut outcome = WriteOutcome::Refused;
