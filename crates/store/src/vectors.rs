@@ -94,6 +94,11 @@ impl<'a> TableView<'a> {
         batches.flatten().chain(others)
     }
 
+    /// Returns a number that orders the vectors of readable slots by their file and their offset in it.
+    pub fn get_vector_address(self, slot: Slot) -> Option<usize> {
+        Some(self.find_vector(slot)?.get_stored_bytes().get_address())
+    }
+
     fn list_stored_bytes<'s>(
         self,
         slots: impl Iterator<Item = &'s Slot>,

@@ -3,7 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use rayon::ThreadPool;
+use rayon::prelude::*;
+
 use super::column::Column;
+use super::demand::FieldDemand;
 use super::term::FieldId;
 use super::{AttributeIndex, Selection};
 
@@ -25,6 +29,9 @@ impl AttributeIndex {
                     .lock()
                     .record_search(field, get_budget_share);
             });
+        }
+        if is_requested {
+            self.advance_revision();
         }
         is_requested
     }
@@ -61,6 +68,15 @@ impl AttributeIndex {
         true
     }
 
+    /// Builds the columns of `fields`, and demands them. Only the thread that inserts may call it.
+    pub(super) fn restore_columns(&self, fields: &[FieldId], thread_pool: &ThreadPool) {
+        let runs = &self.get_snapshot().runs;
+        let build_column = |&field: &FieldId| Arc::new(Column::build(field, runs));
+        let columns = thread_pool.install(|| fields.par_iter().map(build_column).collect());
+        self.publish_change(|snapshot| snapshot.columns = columns);
+        *self.column_demand.lock() = FieldDemand::from_fields(fields);
+    }
+
     /// Drops the columns of unused fields.
     fn update_column_demand(&self) {
         let (mut demand, now) = (self.column_demand.lock(), Instant::now());
@@ -71,9 +87,10 @@ impl AttributeIndex {
         let fields: Vec<_> = demand.iter_fields().collect();
         drop(demand);
         self.publish_change(|snapshot| {
-            snapshot
-                .columns
-                .retain(|column| fields.contains(&column.field));
+            let is_unused = |column: &mut Arc<Column>| !fields.contains(&column.field);
+            if snapshot.columns.extract_if(.., is_unused).count() > 0 {
+                self.advance_revision();
+            }
         });
     }
 }

@@ -28,10 +28,10 @@ pub(crate) fn run_compactor(engine: &EngineState) {
             // Each takes a step, so that none starves the others.
             let text = indexes.text.as_ref();
             let is_text_compacted = text.is_some_and(|text| text.structure.index.compact());
+            // A merge would drop the codes that only some of its runs have. New runs come with theirs.
             if is_text_compacted
                 | index.update_columns()
-                | index.update_codes(pin_table)
-                | index.compact(pin_table)
+                | (index.update_codes(pin_table, context.options.thread_count) || index.compact())
             {
                 context.due_compactions.lock().insert(id);
             }

@@ -29,6 +29,24 @@ struct DemandedField {
 }
 
 impl FieldDemand {
+    /// Returns the demand of a saved index. `fields` count as just used.
+    pub fn from_fields(fields: &[FieldId]) -> Self {
+        let create_field = |&id: &FieldId| DemandedField {
+            id,
+            idle_update_count: 0,
+        };
+        Self {
+            search_counts: FxHashMap::default(),
+            fields: fields.iter().map(create_field).collect(),
+            last_update: (!fields.is_empty()).then(Instant::now),
+        }
+    }
+
+    /// Keeps `field` from counting as unused at the next review, without requesting its structure.
+    pub fn retain_field(&mut self, field: FieldId) {
+        self.search_counts.entry(field).or_default();
+    }
+
     /// Returns the fields that should have the structure.
     pub fn iter_fields(&self) -> impl Iterator<Item = FieldId> + '_ {
         self.fields.iter().map(|field| field.id)
@@ -99,6 +117,18 @@ mod tests {
         for _ in 0..=MAX_IDLE_UPDATE_COUNT {
             demand.record_search([0, 1], get_budget_share);
             demand.update_demand(Instant::now(), get_budget_share);
+        }
+        assert_eq!(demand.iter_fields().collect::<Vec<_>>(), [[0, 1]]);
+    }
+
+    #[test]
+    fn a_restored_field_stays_only_while_it_is_retained() {
+        let mut demand = FieldDemand::from_fields(&[[0, 0], [0, 1]]);
+        assert!(demand.is_update_due(Instant::now() + UPDATE_INTERVAL));
+        for _ in 0..MAX_IDLE_UPDATE_COUNT {
+            demand.retain_field([0, 1]);
+            demand.retain_field([0, 2]);
+            demand.update_demand(Instant::now(), |_| 0.125);
         }
         assert_eq!(demand.iter_fields().collect::<Vec<_>>(), [[0, 1]]);
     }

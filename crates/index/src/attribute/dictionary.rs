@@ -213,13 +213,15 @@ impl FieldDictionary {
         postcard::to_extend(&fields, Vec::new()).expect("fields are serializable")
     }
 
-    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let fields: Vec<(&str, Field)> = postcard::from_bytes(bytes).map_err(io::Error::other)?;
+    /// Inverts [`encode`](Self::encode), and also returns the rest of `bytes`.
+    pub fn decode(bytes: &[u8]) -> io::Result<(Self, &[u8])> {
+        let (fields, rest): (Vec<(&str, Field)>, _) =
+            postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
         let mut dictionary = Self::default();
         for (name, field) in fields {
             dictionary.insert_field(name, field);
         }
-        Ok(dictionary)
+        Ok((dictionary, rest))
     }
 
     fn add_field(&mut self, name: &str) {

@@ -55,17 +55,18 @@ impl FieldReview {
             return;
         }
         let start_time = Instant::now();
-        let (dictionary, runs) = index.list_runs(Default::default());
+        let (snapshot, runs) = index.list_runs(Default::default());
         let mut used_fields = FieldSet::default();
         for (run, removed_slots) in runs {
             let removed_slots = SlotSet::from_iter(removed_slots);
-            for (fields, slots) in run.iter_shapes() {
+            for (fields, slots) in run.run.iter_shapes() {
                 if !slots.iter().all(|&slot| removed_slots.contains(slot)) {
                     used_fields.extend(fields);
                 }
             }
         }
-        let unused_count = dictionary.get_field_ids().count_slots() - used_fields.count_slots();
+        let unused_count =
+            snapshot.dictionary.get_field_ids().count_slots() - used_fields.count_slots();
         self.is_rebuild_due
             .fetch_or(unused_count >= MIN_UNUSED_FIELDS, Ordering::Relaxed);
         self.record_work(start_time);

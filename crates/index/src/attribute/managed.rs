@@ -73,6 +73,12 @@ impl ManagedAttributeIndex {
         }
     }
 
+    /// Keeps the codes and the columns for `candidates` while a partial index answers their searches.
+    /// That index is not saved, so they answer after a restart.
+    pub fn retain_structures(&self, candidates: &Candidates<'_>) {
+        candidates.retain_structures(&self.index);
+    }
+
     /// Loaded rows come first, by run. The others from before the change stream are inserted by slot,
     /// and later ones by commit timestamp.
     fn get_position(&self, slot: Slot, table: TableView<'_>) -> RowPosition {
@@ -107,10 +113,7 @@ impl DerivedIndex for ManagedAttributeIndex {
     }
 
     fn load(&self, image: &ImageReader<'_>, thread_pool: &ThreadPool) -> io::Result<SlotSet> {
-        let state = &image.header.index_state;
-        let runs = self
-            .index
-            .load_image(state, image, thread_pool, get_loaded_position)?;
+        let runs = (self.index).load_image(image, thread_pool, get_loaded_position)?;
         self.index.debug_assert_matches_rows(image.table);
         let slots = (0..).map(Slot).zip(self.loaded_runs.get_or_init(|| runs));
         let loaded = slots.filter(|(_, number)| number.load(Ordering::Relaxed) != 0);
@@ -129,9 +132,15 @@ impl DerivedIndex for ManagedAttributeIndex {
                 let positions = slots.map(|slot| self.get_position(slot, table));
                 positions.min().unwrap_or((Timestamp::MAX, 0))
             });
-        let state = std::mem::take(&mut image.header.index_state);
-        image.header.index_state = self.index.save_image(image, min_position, &state)?;
-        Ok(())
+        self.index.save_image(image, min_position)
+    }
+
+    fn is_state_outdated(&self, state: &[u8], table: TableView<'_>) -> bool {
+        AttributeIndex::has_outdated_centroid(state, table)
+    }
+
+    fn get_revision(&self) -> usize {
+        self.index.revision.load(Ordering::Acquire)
     }
 
     fn erase_rows(&self, part: Part) -> Option<Part> {
@@ -155,7 +164,9 @@ impl DerivedIndex for ManagedAttributeIndex {
             let rows = table
                 .read_rows(slots.iter().copied())
                 .map(|(slot, row)| (slot, row.attributes.get_elided()));
-            (self.index.build_batch(rows), last_position)
+            let mut batch = self.index.build_batch(rows);
+            self.index.encode_batch(&mut batch, table, thread_pool);
+            (batch, last_position)
         };
         let batches: Vec<_> = match thread_pool.filter(|_| chunks.len() > 1) {
             Some(thread_pool) => {

@@ -16,7 +16,7 @@ fn merges_stay_within_their_limit_and_emptied_runs_do_not_accumulate() {
         index.insert(batch, (Timestamp::ZERO, slot));
         let removed_slots = slot.checked_sub(LIVE_ROW_COUNT).into_iter();
         index.remove(removed_slots.map(|slot| (Slot(slot), (Timestamp::ZERO, slot))));
-        while index.compact(|| None) {}
+        while index.compact() {}
         let states = index.run_states.lock();
         assert!(
             states

@@ -20,6 +20,7 @@ mod dictionary;
 mod field_query;
 mod field_review;
 mod image;
+mod image_part;
 mod managed;
 #[cfg(test)]
 mod merge_limit_tests;
@@ -36,6 +37,7 @@ mod verification;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -44,7 +46,7 @@ use tidegate_filter::Filter;
 use tidegate_store::Slot;
 
 use self::code_updates::PinnedTable;
-use self::codes::{CodeSource, CodedRun};
+use self::codes::{CodedPosting, CodedRun};
 use self::column::Column;
 pub(crate) use self::column_filter::ColumnFilter;
 use self::demand::FieldDemand;
@@ -56,6 +58,7 @@ use self::run::{Run, RunBuilder};
 use self::selection::Postings;
 pub(crate) use self::selection::Selection;
 use self::selector::Selector;
+use crate::slot_set::SlotSet;
 
 /// A run is merged with the later ones once they hold this many times its rows.
 const MERGE_RATIO: usize = 4;
@@ -67,7 +70,7 @@ const REMOVED_ROW_RATIO: usize = 4;
 /// Orders rows as they are inserted, which tells the run that holds a row.
 type RowPosition = (Timestamp, u32);
 /// A run and its removed slots.
-type ListedRun = (Arc<Run>, Vec<Slot>);
+type ListedRun = (Arc<CodedRun>, Vec<Slot>);
 
 /// The attribute index of one collection.
 ///
@@ -81,6 +84,8 @@ pub(crate) struct AttributeIndex {
     run_states: Mutex<Vec<RunState>>,
     code_demand: Mutex<FieldDemand>,
     column_demand: Mutex<FieldDemand>,
+    /// Rises when the fields that have or need codes or a column change.
+    revision: AtomicUsize,
     max_merge_bytes: Option<usize>,
 }
 
@@ -99,7 +104,9 @@ pub(crate) struct AttributeSnapshot {
 
 /// Rows that are ready to be inserted.
 pub(crate) struct Batch {
-    run: Run,
+    run: CodedRun,
+    /// Has encoded the codes of `run`.
+    quantizer: Option<Arc<Quantizer>>,
     row_count: usize,
 }
 
@@ -155,27 +162,34 @@ impl AttributeIndex {
             row_count += 1;
         }
         Batch {
-            run: builder.build(),
+            run: CodedRun::new(builder.build()),
+            quantizer: None,
             row_count,
         }
     }
 
     /// Adds a batch whose rows' positions lie after all earlier ones and through `last_position`.
-    pub fn insert(&self, Batch { run, row_count }: Batch, last_position: RowPosition) {
+    pub fn insert(&self, batch: Batch, last_position: RowPosition) {
+        let (mut run, row_count) = (batch.run, batch.row_count);
         let mut run_states = self.run_states.lock();
         run_states.push(RunState {
             last_position,
             row_count,
             removed_slots: Vec::new(),
-            memory_bytes: run.get_memory_bytes(),
+            memory_bytes: run.run.get_memory_bytes(),
         });
         let mut snapshot = AttributeSnapshot::clone(&self.published.load());
         snapshot.dictionary = Arc::clone(&self.dictionary.lock());
+        // The compactor can have replaced the quantizer since the batch was encoded.
+        if batch.quantizer.as_ref().map(Arc::as_ptr) != snapshot.quantizer.as_ref().map(Arc::as_ptr)
+        {
+            run.codes.clear();
+        }
         snapshot
             .columns
             .iter()
-            .for_each(|column| column.insert(&run));
-        snapshot.runs.push(Arc::new(CodedRun::new(run)));
+            .for_each(|column| column.insert(&run.run));
+        snapshot.runs.push(Arc::new(run));
         snapshot.row_count += row_count;
         self.published.store(Arc::new(snapshot));
     }
@@ -198,7 +212,8 @@ impl AttributeIndex {
     }
 
     /// Merges or rewrites one group of runs, and returns whether there was one to compact.
-    pub fn compact(&self, pin_table: impl FnOnce() -> Option<PinnedTable>) -> bool {
+    /// The result has the codes that all of them have.
+    pub fn compact(&self) -> bool {
         let run_states = self.run_states.lock();
         let Some(indexes) = choose_runs(&run_states, self.max_merge_bytes) else {
             return false;
@@ -210,19 +225,23 @@ impl AttributeIndex {
             .collect();
         drop(run_states);
 
-        let inputs: Vec<_> = snapshot.runs[indexes.clone()]
-            .iter()
-            .zip(&removed_slots)
-            .map(|(run, slots)| (&**run, slots.iter().copied().collect()))
-            .collect();
-        let table = snapshot.quantizer.as_ref().and_then(|_| pin_table());
-        let source = table.as_ref().and_then(|table| {
-            Some(CodeSource {
-                quantizer: snapshot.quantizer.as_deref()?,
-                table: table.get_view()?,
-            })
-        });
-        let run = CodedRun::merge(&inputs, source);
+        let inputs = &snapshot.runs[indexes.clone()];
+        let removed_sets = Vec::from_iter(
+            (removed_slots.iter()).map(|slots| SlotSet::from_iter(slots.iter().copied())),
+        );
+        let mut fields = Vec::from_iter(inputs[0].codes.iter().map(|codes| codes.field));
+        fields.retain(|&field| inputs.iter().all(|run| run.find_codes(field).is_some()));
+        let quantizer = snapshot.quantizer.as_deref();
+        let word_count = quantizer.map_or(0, Quantizer::get_entry_word_count);
+        let run = CodedRun::merge(
+            &Vec::from_iter(inputs.iter().map(|input| &*input.run)),
+            |run_index, slot| (!removed_sets[run_index].contains(slot)).then_some(slot),
+            (&fields, quantizer),
+            |posting: CodedPosting, words| {
+                let codes = inputs[posting.run_index].get_codes(fields[posting.field_index]);
+                codes.read_entry(posting.index, word_count, words);
+            },
+        );
 
         // Meanwhile, runs can only have been appended, and more slots removed.
         let mut run_states = self.run_states.lock();
@@ -252,13 +271,19 @@ impl AttributeIndex {
         true
     }
 
-    /// Returns the dictionary, and the runs that reach `min_position` with their removed slots.
-    fn list_runs(&self, min_position: RowPosition) -> (Arc<FieldDictionary>, Vec<ListedRun>) {
+    /// Returns the present state, and those of its runs that reach `min_position`.
+    fn list_runs(&self, min_position: RowPosition) -> (Arc<AttributeSnapshot>, Vec<ListedRun>) {
         let (run_states, snapshot) = (self.run_states.lock(), self.get_snapshot());
         let runs = (snapshot.runs.iter().zip(&*run_states))
             .filter(|(_, state)| state.last_position >= min_position)
-            .map(|(run, state)| (Arc::clone(&run.run), state.removed_slots.clone()));
-        (Arc::clone(&snapshot.dictionary), runs.collect())
+            .map(|(run, state)| (Arc::clone(run), state.removed_slots.clone()))
+            .collect();
+        (snapshot, runs)
+    }
+
+    /// Makes a save due, even if no row changes.
+    fn advance_revision(&self) {
+        self.revision.fetch_add(1, Ordering::Release);
     }
 
     fn publish_change(&self, change: impl FnOnce(&mut AttributeSnapshot)) {

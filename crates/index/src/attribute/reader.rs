@@ -255,6 +255,17 @@ impl<'a> Candidates<'a> {
             })
     }
 
+    /// Keeps the codes and the columns that a search for the candidates could use.
+    pub(super) fn retain_structures(&self, index: &AttributeIndex) {
+        if !matches!(self.selection, Selection::All) {
+            self.selection.visit_lists(&mut |list| {
+                (list.field).inspect(|&field| index.code_demand.lock().retain_field(field));
+            });
+        }
+        (self.selection)
+            .visit_scalar_fields(&mut |field| index.column_demand.lock().retain_field(field));
+    }
+
     fn create_conjunction_filter(&self) -> ConjunctionFilter<'_> {
         ConjunctionFilter::new(
             self.selection.get_other_conditions(),
@@ -319,10 +330,13 @@ mod tests {
         };
         let filter = Filter::parse(r#"{"group":0}"#).unwrap();
         assert!((0..100).any(|_| open_reader().select(&filter).record_code_scan(&index)));
-        assert!(index.update_codes(|| Some(PinnedTable {
-            snapshot: store.pin_latest(),
-            collection: table.get_collection().id
-        })));
+        let pin_table = || {
+            Some(PinnedTable {
+                snapshot: store.pin_latest(),
+                collection: table.get_collection().id,
+            })
+        };
+        assert!(index.update_codes(pin_table, 2));
         let reader = open_reader();
         let candidates = reader.select(&filter);
         assert_eq!(candidates.measure_code_scan().unwrap().uncoded_row_count, 0);

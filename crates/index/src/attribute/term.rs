@@ -57,6 +57,11 @@ pub(super) fn get_element_field(field: FieldId) -> FieldId {
     [field[0] | 0x80, field[1]]
 }
 
+/// Inverts [`get_element_field`], and returns any other id unchanged.
+pub(super) fn get_scalar_field(field: FieldId) -> FieldId {
+    [field[0] & !0x80, field[1]]
+}
+
 /// Returns the lowest term of type `tag` in a field.
 pub(super) fn encode_tag(field: FieldId, tag: Tag) -> Term {
     Term::from_slice(&[field[0], field[1], tag as u8])

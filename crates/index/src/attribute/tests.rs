@@ -260,7 +260,7 @@ fn selections_hold_every_match_under_churn_and_concurrent_compaction() {
         );
         let (index, rows) = (&model.index, &mut model.rows);
         std::thread::scope(|scope| {
-            scope.spawn(|| index.update_columns() | index.compact(|| None));
+            scope.spawn(|| index.update_columns() | index.compact());
             for slot in rand::seq::index::sample(rng, rows.len(), 10) {
                 index.remove(
                     rows[slot]
@@ -503,7 +503,7 @@ fn memory_is_bounded_under_churn_and_for_huge_attributes() {
             ((round * 50 + offset) % 1_000, attributes.to_string())
         };
         model.replace_rows((0..50).map(build_row).collect());
-        while model.index.compact(|| None) {}
+        while model.index.compact() {}
         assert!(model.index.get_memory_bytes() < 1_000 * 40);
         assert!(model.index.get_snapshot().runs.len() < 20);
     }

@@ -128,7 +128,9 @@ mod tests {
     #[test]
     #[should_panic = "a column bucket of"]
     fn a_stale_column_bucket_fails() {
-        verify_index(|index| index.get_snapshot().columns[0].insert(&build_stale_batch(index).run));
+        verify_index(|index| {
+            index.get_snapshot().columns[0].insert(&build_stale_batch(index).run.run)
+        });
     }
 
     #[test]
@@ -136,7 +138,7 @@ mod tests {
     fn a_removal_from_the_wrong_run_fails_its_compaction() {
         verify_index(|index| {
             index.remove([(Slot(7), (Timestamp(1), 0))].into_iter());
-            index.compact(|| None);
+            index.compact();
         });
     }
 }

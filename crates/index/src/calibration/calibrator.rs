@@ -197,7 +197,7 @@ fn list_due_targets(engine: &EngineState) -> Vec<(Target, f64)> {
             continue;
         };
         let partial_indexes = &indexes.vectors.structure.partial_indexes;
-        partial_indexes.drop_unused_indexes(table.get_row_count());
+        partial_indexes.drop_unused_indexes(table.get_row_count(), &indexes.attributes);
         let partials = partial_indexes.list_indexes().into_iter().map(Some);
         for partial in [None].into_iter().chain(partials) {
             let target = ModelTarget {

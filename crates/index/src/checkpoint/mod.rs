@@ -257,7 +257,15 @@ impl ImageFiles {
         let Some(header) = saved.header.take() else {
             return Ok(());
         };
-        let timestamp = (request.pin_snapshot)()?.get_timestamp();
+        let snapshot = (request.pin_snapshot)()?;
+        let (timestamp, table) = (
+            snapshot.get_timestamp(),
+            snapshot.get_table(request.collection),
+        );
+        if table.is_some_and(|table| index.is_state_outdated(&header.index_state, table)) {
+            return Ok(());
+        }
+        drop(snapshot);
         let erasure = Erasure {
             directory: &parts::get_directory(&self.header_path),
             collection: request.collection,

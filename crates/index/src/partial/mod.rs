@@ -7,7 +7,7 @@
 //! overlap its own, such as those with a later time bound.
 //!
 //! A partial index takes each batch together with the full index, so it shares that index's tail
-//! and watermark. It is not saved.
+//! and watermark. It is not saved, and neither is its filter, whose operands a purge could not erase.
 
 mod demand;
 
@@ -108,7 +108,12 @@ impl PartialIndex {
             || !self.is_serving() && self.creation_time.elapsed() < UPDATE_INTERVAL
     }
 
-    fn is_worth_keeping(&self, now: Instant) -> bool {
+    /// A review that keeps the index also keeps the structures in `attributes` that would replace it.
+    fn is_worth_keeping(
+        &self,
+        now: Instant,
+        attributes: &TrackedIndex<ManagedAttributeIndex>,
+    ) -> bool {
         let (time, change_count) = &mut *self.last_update.lock();
         if now - *time < UPDATE_INTERVAL {
             return true;
@@ -116,7 +121,12 @@ impl PartialIndex {
         *time = now;
         let new_change_count =
             self.get_change_count() - std::mem::replace(change_count, self.get_change_count());
-        self.search_count.swap(0, Ordering::Relaxed) * MAX_CHANGES_PER_SEARCH > new_change_count
+        let is_kept = self.search_count.swap(0, Ordering::Relaxed) * MAX_CHANGES_PER_SEARCH
+            > new_change_count;
+        if is_kept && let Some(reader) = AttributeReader::open_latest(attributes) {
+            (attributes.structure).retain_structures(&reader.select(&self.filter));
+        }
+        is_kept
     }
 }
 
@@ -233,12 +243,16 @@ impl PartialIndexes {
     }
 
     /// Drops the indexes that are rarely used, and all of them if they have outgrown the budget.
-    pub fn drop_unused_indexes(&self, row_count: usize) {
+    pub fn drop_unused_indexes(
+        &self,
+        row_count: usize,
+        attributes: &TrackedIndex<ManagedAttributeIndex>,
+    ) {
         let (indexes, now) = (self.indexes.load(), Instant::now());
         let is_over_budget = count_rows(&indexes) > 2 * get_row_budget(row_count);
         for index in indexes
             .values()
-            .filter(|index| is_over_budget || !index.is_worth_keeping(now))
+            .filter(|index| is_over_budget || !index.is_worth_keeping(now, attributes))
         {
             self.indexes.rcu(|indexes| {
                 let mut indexes = IndexMap::clone(indexes);

@@ -50,6 +50,12 @@ pub(crate) trait DerivedIndex: Send + Sync {
     /// base would remove that.
     fn erase_rows(&self, part: Part) -> Option<Part>;
 
+    /// Returns whether a purge needs a new base, because the `state` in the image's header can describe
+    /// rows that `table` lacks.
+    fn is_state_outdated(&self, _state: &[u8], _table: TableView<'_>) -> bool {
+        false
+    }
+
     /// Returns a number that rises with each change, other than of the rows, that is worth a save.
     fn get_revision(&self) -> usize {
         0

@@ -111,6 +111,27 @@ fn a_damaged_vector_fails_only_the_searches_that_could_return_it() {
 }
 
 #[test]
+fn a_damaged_vector_does_not_stop_the_encoding_of_codes() {
+    const TOTAL_ROW_COUNT: u64 = 6 * ROW_COUNT;
+    let vector = create_row(DAMAGED_NUMBER).vector;
+    let mut fixture = open_without_peers(create_damaged_directory(bytemuck::cast_slice(&vector)));
+    // The merged run is large enough for several threads.
+    let rows = Vec::from_iter((ROW_COUNT..TOTAL_ROW_COUNT).map(create_row));
+    fixture.write(&rows, &[]);
+    fixture.wait_until_indexed();
+    let get_bytes = || fixture.engine.get_status().indexes[1].memory_bytes;
+    let (initial_bytes, filter) = (get_bytes(), Filter::parse(r#"{"group":0}"#).unwrap());
+    let query = SearchQuery {
+        filter: Some(&filter),
+        ..build_query(&rows[0].vector, 10)
+    };
+    wait_until("all rows have codes", || {
+        assert_eq!(count_hits(&fixture, query), Ok(10));
+        (get_bytes() > initial_bytes + TOTAL_ROW_COUNT * LONG_DIMENSION as u64 / 8).then_some(())
+    });
+}
+
+#[test]
 fn a_damaged_string_fails_text_searches_and_filters_until_its_row_is_overwritten() {
     let word = format!("word{DAMAGED_NUMBER} ");
     let directory = create_damaged_directory(word.as_bytes());

@@ -12,7 +12,7 @@ use tidegate_filter::Filter;
 use crate::fixture::*;
 use crate::text::{Model, change_rows, check_filters, create_row, set_text_attributes};
 
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+pub type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 fn read_files(directory: &Path) -> Files {
     let paths = fs::read_dir(directory)
@@ -24,7 +24,7 @@ fn read_files(directory: &Path) -> Files {
     }))
 }
 
-fn read_images(directory: &TempDir) -> Files {
+pub fn read_images(directory: &TempDir) -> Files {
     read_files(&directory.path().join("indexes"))
 }
 

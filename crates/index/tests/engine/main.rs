@@ -5,6 +5,7 @@ mod collisions;
 mod concurrency;
 mod damage;
 mod disk_reads;
+mod filter_images;
 mod filters;
 mod fixture;
 mod images;

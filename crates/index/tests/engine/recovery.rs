@@ -208,7 +208,7 @@ fn transfer_difference(source: &mut Fixture, follower: &mut Fixture) {
         .unwrap();
 }
 
-fn transfer_state(source: &mut Fixture, follower: &mut Fixture) {
+pub fn transfer_state(source: &mut Fixture, follower: &mut Fixture) {
     let staging_directory = follower.directory.path().join("staging");
     std::fs::create_dir(&staging_directory).unwrap();
     for file in &source.writer.write_checkpoint(Vec::new()).unwrap().files {
