@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering;
 use tidegate_kernels::{ExactQuery, prefetch_address, prefetch_ahead};
 
 use crate::disk::{
-    BACKGROUND_BATCH_LENGTH, DamageHandling, StoredBytes, get_damage_handling,
-    get_substitute_count, read_in_batch, should_read_in_batches,
+    BACKGROUND_BATCH_LENGTH, DamageHandling, FileRegion, StoredBytes, get_damage_handling,
+    get_substitute_count, list_uncached_regions, read_in_batch, should_read_in_batches,
 };
 use crate::{Slot, StoredVector, TableView, has_external_vectors};
 
@@ -97,6 +97,14 @@ impl<'a> TableView<'a> {
     /// Returns a number that orders the vectors of readable slots by their file and their offset in it.
     pub fn get_vector_address(self, slot: Slot) -> Option<usize> {
         Some(self.find_vector(slot)?.get_stored_bytes().get_address())
+    }
+
+    /// Returns the regions of the row files in which a sample of the vectors is uncached. There are none
+    /// unless the page cache can hold all row files.
+    pub fn list_uncached_regions(self) -> Vec<FileRegion> {
+        let slots = (0..self.get_slot_count()).step_by(CACHE_TEST_INTERVAL);
+        let vectors = slots.filter_map(|slot| self.find_vector(Slot(slot)));
+        list_uncached_regions(vectors.map(StoredVector::get_stored_bytes))
     }
 
     fn list_stored_bytes<'s>(

@@ -64,10 +64,14 @@ impl AttributeIndex {
         self.code_demand.lock().iter_fields().collect()
     }
 
-    pub(super) fn is_code_update_due(&self) -> bool {
+    /// Returns whether some run has yet to get codes that searches have demanded.
+    pub fn has_uncoded_run(&self) -> bool {
         let fields = self.list_code_fields();
-        self.get_snapshot().find_uncoded_run(&fields).is_some()
-            || self.code_demand.lock().is_update_due(Instant::now())
+        self.published.load().find_uncoded_run(&fields).is_some()
+    }
+
+    pub(super) fn is_code_update_due(&self) -> bool {
+        self.has_uncoded_run() || self.code_demand.lock().is_update_due(Instant::now())
     }
 
     /// Gives `batch` the codes that searches demand. So an index has them for all rows by the time
@@ -166,7 +170,9 @@ fn start_thread_pool(thread_count: usize) -> Option<ThreadPool> {
     if thread_count < 2 {
         return None;
     }
-    let thread_pool = (WorkClass::Ingest.build_thread_pool("index-encode", thread_count)).ok()?;
+    // The searches that score every match meanwhile must not outrank the work that ends that.
+    let thread_pool =
+        (WorkClass::Interactive.build_thread_pool("index-encode", thread_count)).ok()?;
     thread_pool.broadcast(|_| set_damage_handling(DamageHandling::RecordedSubstitute));
     Some(thread_pool)
 }

@@ -273,6 +273,10 @@ impl FilteredSearch<'_> {
     }
 
     fn record_filter_use(&self, filter: &Filter, match_fraction: f32, hits: &TopHits<'_>) {
+        // The codes that are being built may suffice, and a partial index would delay them.
+        if self.indexes.attributes.structure.index.has_uncoded_run() {
+            return;
+        }
         let row_count = hits.criteria.table.get_row_count();
         let match_count = (match_fraction * row_count as f32) as usize;
         let managed = &self.indexes.vectors.structure;

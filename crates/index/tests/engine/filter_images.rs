@@ -3,7 +3,8 @@
 use std::fs;
 
 use tempfile::TempDir;
-use tidegate_core::{IndexKind, Metric};
+use tidegate_core::command::{MetadataUpdate, Operation};
+use tidegate_core::{ClusterVersion, CollectionSettings, IndexKind, Metric};
 use tidegate_filter::Filter;
 use tidegate_index::{SearchCost, SearchQuery};
 
@@ -269,4 +270,39 @@ fn a_purge_erases_a_centroid_that_a_deleted_outlier_has_determined() {
     assert!(read_header_size(&directory) < max_plain_size);
     // The image has only the demand for codes now.
     assert_codes_serve(&Fixture::open(directory), &rows[1..]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_start_caches_the_vectors_that_scans_of_codes_score() {
+    let extend_vector = |row: TestRow| TestRow {
+        vector: row.vector.repeat(9),
+        ..row
+    };
+    let rows = Vec::from_iter(create_rows(0).into_iter().map(extend_vector));
+    let mut fixture = Fixture::open(TempDir::new().unwrap());
+    fixture.apply(Operation::SetMetadata(MetadataUpdate {
+        key: ClusterVersion::METADATA_KEY,
+        expected_timestamp: Default::default(),
+        value: Some(&ClusterVersion::V4.to_number().to_le_bytes()),
+    }));
+    let settings = CollectionSettings::new(rows[0].vector.len(), Metric::L2);
+    fixture.apply(Operation::CreateCollection(settings));
+    fixture.write(&rows, &[]);
+    wait_for_codes(&fixture, &rows);
+    let directory = fixture.close();
+    for entry in fs::read_dir(directory.path().join("rows")).unwrap() {
+        let file = fs::File::open(entry.unwrap().path()).unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+    let fixture = Fixture::open(directory);
+    fixture.open_view();
+    let snapshot = fixture.store.pin_latest();
+    assert!(
+        snapshot
+            .find_table(COLLECTION)
+            .unwrap()
+            .list_uncached_regions()
+            .is_empty()
+    );
 }

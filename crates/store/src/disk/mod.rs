@@ -27,6 +27,7 @@ mod substitution;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod warm_up;
 
 pub(crate) use background::{BACKGROUND_BATCH_LENGTH, read_in_batch, should_read_in_batches};
 pub(crate) use batch::get_cache_bytes;
@@ -44,3 +45,5 @@ pub(crate) use substitution::{
     PLACEHOLDER_BYTE, create_substitute, get_damage_handling, get_substitute_count,
     try_optional_read,
 };
+pub use warm_up::FileRegion;
+pub(crate) use warm_up::list_uncached_regions;
