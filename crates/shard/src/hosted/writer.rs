@@ -399,38 +399,3 @@ pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
         result => result,
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use tidegate_store::file::{FileFormat, read_file};
-
-    use super::*;
-
-    #[test]
-    fn release_0_3_cannot_open_a_copy_before_its_first_checkpoint() {
-        const RELEASE_0_3_FORMAT: FileFormat = FileFormat {
-            magic: *b"TGCURRNT",
-            version: 1,
-        };
-        let directory = tempfile::tempdir().unwrap();
-        let config = HostedShardConfig {
-            key: crate::ShardKey {
-                layout: 1,
-                shard: 0,
-            },
-            shard_count: 1,
-            directory: directory.path().to_owned(),
-            quarantine_directory: directory.path().join("diverged"),
-            engine_options: Default::default(),
-            sketch_bytes: 0,
-        };
-        let row_directory = directory.path().join("rows");
-        let is_readable = || read_file(&row_directory.join("current"), RELEASE_0_3_FORMAT).is_ok();
-        drop(Store::open(&row_directory, StoreOptions::default()).unwrap());
-        assert!(is_readable());
-        for _ in 0..2 {
-            drop(ShardWriter::open(&config).unwrap());
-            assert!(!is_readable());
-        }
-    }
-}

@@ -274,3 +274,19 @@ impl CheckpointDirectory {
         sync_directory(&self.path)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_current_file_of_a_shard_of_release_0_4_is_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, id) = (directory.path(), FileId::generate());
+        let name = id.get_name(FileKind::Manifest);
+        write_file(&path.join(&name), crate::legacy::MANIFEST_FORMAT_V1, &[]).unwrap();
+        let current_path = path.join(CURRENT_FILE_NAME);
+        write_file(&current_path, EXCLUSIVE_CURRENT_FORMAT, name.as_bytes()).unwrap();
+        assert!(CheckpointDirectory::open(path, Arc::default()).unwrap().1 == Some(id));
+    }
+}
