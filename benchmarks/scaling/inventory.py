@@ -5,13 +5,18 @@ import json
 import time
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
+Json = dict[str, Any]
+
+ROLES = ("load", "log", "index", "spare")
 ZONES = "abc"
+MAX_CONCURRENT_REQUESTS = 100
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -25,8 +30,8 @@ class Machine:
     rank: int
     replica: int
 
-    def get_url(self) -> str:
-        return f"http://{self.host}:{self.port}"
+    def get_address(self) -> str:
+        return f"{self.host}:{self.port}"
 
     def get_zone(self) -> str:
         return ZONES[self.replica % len(ZONES)]
@@ -39,23 +44,37 @@ class Machine:
         except (OSError, http.client.HTTPException):
             return None
 
-    def wait_for_file(
+    def wait_for_value(
         self, name: str, timeout_seconds: float = 600, interval_seconds: float = 0.2
-    ) -> bytes:
-        return wait_until(lambda: self.fetch_file(name), timeout_seconds, interval_seconds)
+    ) -> Any:
+        """Return the value that the machine passes to `publish_file`."""
+        try:
+            text = wait_until(lambda: self.fetch_file(name), timeout_seconds, interval_seconds)
+        except TimeoutError as error:
+            raise TimeoutError(f"{self.get_address()} did not publish {name}: {error}") from None
+        return json.loads(text)
+
+
+def collect_values(machines: list[Machine], name: str, timeout_seconds: float) -> list[Any]:
+    """Return the value that each of `machines` publishes as `name`."""
+    with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
+        return list(pool.map(lambda peer: peer.wait_for_value(name, timeout_seconds), machines))
 
 
 def publish_file(path: Path, value: Any) -> None:
     """Write `value` as JSON, so that no reader sees a part of it."""
-    temporary_path = path.with_suffix(".tmp")
+    temporary_path = path.with_name(f"{path.name}.tmp")
     temporary_path.write_text(json.dumps(value))
     temporary_path.replace(path)
 
 
 def read_inventory(path: Path) -> list[Machine]:
-    """Parse lines of the form `HOST:PORT ROLE`, where ROLE is log, index, load or idle."""
+    """Parse lines of the form `HOST:PORT ROLE`, where ROLE is one of `ROLES`."""
     lines = [line.split() for line in path.read_text().splitlines()]
-    replica_count = sum(role == "log" for _, role in lines)
+    roles = [role for _, role in lines]
+    if not {"log", "load"} <= set(roles) <= set(ROLES):
+        raise ValueError(f"{path} needs the roles log and load, and may have index and spare")
+    replica_count = roles.count("log")
     machines: list[Machine] = []
     for address, role in lines:
         host, port = address.split(":")
@@ -66,10 +85,6 @@ def read_inventory(path: Path) -> list[Machine]:
 
 def select_role(machines: list[Machine], role: str) -> list[Machine]:
     return [machine for machine in machines if machine.role == role]
-
-
-def join_urls(machines: list[Machine]) -> str:
-    return ",".join(machine.get_url() for machine in machines)
 
 
 def wait_until(
