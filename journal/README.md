@@ -147,10 +147,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [What the last fixes of 0.4.0 cost](decisions/system/correctness-cost-0.4.md)
 - [What the correctness fixes of 0.2.0 cost](decisions/system/correctness-cost.md)
 - [Measurements of releases 0.1 to 0.3](decisions/system/earlier-measurements.md)
+- [Index libraries and first trials](decisions/system/first-trials.md)
 - [Kubernetes manifests: a marker for the init Job, and the host's shared memory](decisions/system/kubernetes-manifests.md)
 - [The stand-ins for 200M × 768](decisions/system/real-size.md)
 - [What the seams and the fixes after 0.3.0 cost](decisions/system/seam-cost.md)
 - [Tagged fields in stored records](decisions/system/tagged-formats.md)
+- [Where the time goes in release 0.4.0](decisions/system/time-breakdown-0.4.md)
 - [Where the time goes](decisions/system/time-breakdown.md)
 - [A rolling upgrade starts from cluster version 3](decisions/system/upgrade-paths.md) (superseded)
 
