@@ -1,4 +1,7 @@
-"""Writes journal/README.md from the title and the status of each entry."""
+"""Writes journal/README.md from the title and the status of each entry.
+
+It fails if a known issue links to a bug entry that is not open.
+"""
 
 import argparse
 import re
@@ -6,6 +9,7 @@ import sys
 from pathlib import Path
 
 JOURNAL = Path(__file__).resolve().parent.parent / "journal"
+KNOWN_ISSUES = JOURNAL.parent / "docs" / "known-issues.md"
 INTRODUCTION = """# Journal
 
 `decisions/` has one entry for each design decision: the problem, the options with their numbers,
@@ -20,6 +24,12 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 def read_status(path: Path) -> str:
     match = re.search(r"^Status: (\w+)", path.read_text(encoding="utf-8"), re.MULTILINE)
     return match[1] if match else ""
+
+
+def check_known_issues() -> None:
+    links = re.findall(r"\]\(\.\./journal/(bugs/[^)#]+)", KNOWN_ISSUES.read_text(encoding="utf-8"))
+    if closed_links := [link for link in links if read_status(JOURNAL / link) != "open"]:
+        sys.exit(f"{KNOWN_ISSUES} links to entries without 'Status: open': {closed_links}")
 
 
 def format_section(heading: str, paths: list[Path]) -> str:
@@ -50,8 +60,10 @@ def format_index() -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--check", action="store_true", help="fail if the page is outdated")
+    arguments = parser.parse_args()
+    check_known_issues()
     path = JOURNAL / "README.md"
-    if not parser.parse_args().check:
+    if not arguments.check:
         path.write_text(format_index(), encoding="utf-8")
     elif path.read_text(encoding="utf-8") != format_index():
         sys.exit(f"{path} is outdated; run python3 .ci/index_journal.py")

@@ -189,9 +189,11 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Open bugs
 
+- [Of many concurrent large deletes by filter, none commits](bugs/concurrent-filter-deletes-all-time-out.md)
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
+- [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
@@ -202,11 +204,13 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
+- [The replay over a placeholder silently undid confirmed writes of other rows](bugs/placeholder-replay-drops-confirmed-write.md)
 - [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A refilling replica accepts an update of a row that no peer has intact, which blocks the log](bugs/refilling-node-logs-update-of-lost-row.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
+- [An export or backup failed on a link of under 1 MiB in 60 s](bugs/slow-link-fails-export.md)
 - [A new collection blocks the requests of an index node whose disk stalls](bugs/stalled-disk-blocks-index-node.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
@@ -267,7 +271,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Concurrent creations could exceed 10,000 collections](bugs/concurrent-creations-exceed-collection-limit.md)
 - [Concurrent creations stalled a leader with many collections](bugs/concurrent-creations-stall-leader.md)
 - [Concurrent deletes by filter abort all replicas, and again when they replay the log](bugs/concurrent-filter-deletes-abort-all-replicas.md)
-- [Of many concurrent large deletes by filter, none commits](bugs/concurrent-filter-deletes-all-time-out.md)
 - [`read_watermark` misses a concurrent delete by filter](bugs/concurrent-filter-passes-read-watermark.md)
 - [Concurrent updates that add attributes to the same rows time out](bugs/concurrent-growing-updates-time-out.md)
 - [85: concurrent `.npy` imports overwrote each other's rows](bugs/concurrent-npy-imports-overwrite.md)
@@ -348,7 +351,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A founder that was emptied after a fork did not rejoin](bugs/emptied-fork-does-not-rejoin.md)
 - [1: a founder that refilled its disk elected itself](bugs/emptied-founder-diverges-without-fault.md)
 - [5: an emptied first replica without seeds founded a second database](bugs/emptied-founder-starts-second-database.md)
-- [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [An emptied node of 0.2.0 revives an abandoned epoch](bugs/emptied-old-node-revives-abandoned-epoch.md)
 - [Python replaced an empty `api_key` by the environment's key](bugs/empty-api-key-uses-environment-key.md)
 - [A fully quoted file was refused if an empty line preceded its header](bugs/empty-line-hides-quoted-header.md)
@@ -630,7 +632,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Behind a balancer, a pinned request reached another node](bugs/pinned-request-reaches-other-node.md)
 - [A pipelined write behind a running request still restores a deleted row](bugs/pipelined-write-behind-running-request.md)
 - [After one pause, a node keeps refusing the writes of a pipelining connection](bugs/pipelined-writes-refused-after-pause.md)
-- [The replay over a placeholder silently undid confirmed writes of other rows](bugs/placeholder-replay-drops-confirmed-write.md)
 - [77: filtered recall on 2-dimension points was 0.94](bugs/planar-region-filter-recall.md)
 - [Six mismatches with the contracts of Linux and of libraries](bugs/platform-contract-mismatches.md)
 - [`attributes=frame.to_struct()` cut Polars times to microseconds](bugs/polars-attribute-rows-lose-nanoseconds.md)
@@ -799,7 +800,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [One slow clock and a restart made the tokens of lost writes valid](bugs/slow-clock-validates-lost-tokens.md)
 - [Slow name lookups keep replicas from connecting](bugs/slow-dns-blocks-peer-connections.md)
 - [122: a slow export kept deleted data of all collections past the retention](bugs/slow-export-keeps-deleted-data.md)
-- [An export or backup failed on a link of under 1 MiB in 60 s](bugs/slow-link-fails-export.md)
 - [On a slow link, hedges made every large read time out](bugs/slow-link-hedges-fail-reads.md)
 - [A write that a slow link still carries from a paused index node restores a deleted row](bugs/slow-link-hides-paused-index-node.md)
 - [On slow links, a node whose indexes lag gets no strong answer from a peer](bugs/slow-link-lagging-node-refuses-strong-read.md)

@@ -1,5 +1,9 @@
 # Bug: of many concurrent large deletes by filter, none commits
 
+Status: open
+
+It is fixed except on saturated cores; see "Limit" below.
+
 Found by a developer (a model), in the script of [an earlier bug](concurrent-filter-deletes-abort-all-replicas.md). Of 1,500 identical deletes of 240,000 rows,
 1,497 got `OVERLOADED` and 3 `UNAVAILABLE` after their 5 s. Nothing was applied.
 

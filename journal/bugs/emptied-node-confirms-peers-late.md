@@ -1,5 +1,9 @@
 # Bug: just after an emptied node has rejoined, two intact nodes cannot restart alone
 
+Status: open
+
+The fix shortened the interval from 1 s to one round trip.
+
 Found by an independent tester of the log (a model). An emptied node rejoined. Within about 1 s another node was killed, and the remaining two restarted with intact disks. They waited for the killed one. No write was lost.
 
 **Cause.** The emptied node confirmed its peer's flush record, and then appended the log's old rejoin entries. One that names an earlier record of that peer revokes the confirmation.

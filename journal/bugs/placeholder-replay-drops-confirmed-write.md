@@ -1,5 +1,9 @@
 # Bug: the replay over a placeholder silently undid confirmed writes of other rows
 
+Status: open
+
+It is fixed except where the stored result is lost too; see "Limit" below.
+
 Found by an independent tester of the [fix for damaged records](damaged-record-stops-single-node.md) (a model). One byte of a long string changed on the disk of a single node.
 In the replay, a delete by `{"status": {"$ne": "active"}}` matched that row. A later confirmed write updated it, so that write was refused as a whole, with its 50 upserts. The log named only the damaged row.
 

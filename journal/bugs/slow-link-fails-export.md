@@ -1,5 +1,9 @@
 # Bug: an export or backup failed on a link of under 1 MiB in 60 s
 
+Status: open
+
+It is fixed down to about 25 KB/s; see "What remains" below.
+
 Found by the developer (a model) who listed the manual's limits.
 
 **Cause.** The command and the node each allowed 60 s for a whole message of 1 MiB, although its bytes kept arriving.
