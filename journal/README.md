@@ -70,6 +70,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Checking the rejoin rule](decisions/log/rejoin-model.md)
 - [The rejoin rule](decisions/log/rejoin.md) (superseded)
 - [A write must have a `request_id`](decisions/log/required-request-id.md)
+- [Rejoining while voters are silent](decisions/log/silent-voters.md)
 - [Replacing a slow leader](decisions/log/slow-leader.md)
 - [Spreading large entries over many links](decisions/log/striped-replication.md)
 - [Commit timestamps and freshness](decisions/log/timestamps.md)

@@ -84,6 +84,8 @@ async fn check_long_vectors(cluster: ClusterOptions, seed: u64, faults: &[Fault]
 async fn check_long_vector_faults(first_index: usize) -> Result<()> {
     let mut faults = Vec::from(<Fault as clap::ValueEnum>::value_variants());
     faults.retain(|fault| !matches!(fault, Fault::Reshard | Fault::IndexNodeChange));
+    // With three replicas, no voter would stay down.
+    faults.retain(|&fault| fault != Fault::RebootWithVotersDown);
     faults.retain(|fault| {
         !MEMBERSHIP_HISTORY_FAULTS.contains(fault) && !RECOVERY_FAULTS.contains(fault)
     });
@@ -242,6 +244,12 @@ async fn serves_again_after_large_clock_jumps() -> Result<()> {
 async fn serves_again_after_restarts_with_a_zone_down() -> Result<()> {
     check_faults(3, 16, &[Fault::RestartWithZoneDown, Fault::PowerLoss]).await?;
     check_faults(6, 17, &[Fault::RestartWithZoneDown]).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn serves_again_after_reboots_with_voters_down() -> Result<()> {
+    check_faults(6, 18, &[Fault::RebootWithVotersDown]).await
 }
 
 #[tokio::test]

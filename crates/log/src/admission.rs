@@ -2,7 +2,8 @@
 //!
 //! It asks the seeds and members for their reports and, at the same time, the leader for a rejoin
 //! entry. A node with an empty directory also learns its cluster from these answers. Without
-//! a leader, a node whose flush record a quorum confirms keeps its previous fence.
+//! a leader, a node whose flush record a quorum confirms keeps its previous fence. If a voter is
+//! silent too, the node asks the others for the reports of a [`PartialRejoin`].
 //!
 //! The snapshot of a whole machine has old seeds as well as an old disk. So a node with entries but
 //! no current flush record uses no reports during the peer discovery period, in which any running
@@ -16,6 +17,7 @@
 //! an unfinished admission again.
 
 mod emptied_voters;
+mod partial_rounds;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,9 +29,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidegate_core::ClusterVersion;
 use tokio::time::Instant;
 
 pub(crate) use self::emptied_voters::{MemberLog, find_emptied_majority};
+use self::partial_rounds::fetch_run_reports;
+pub(crate) use self::partial_rounds::{RunAnswer, report_run};
 use crate::branch::{Branch, ReportedBranches};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
@@ -38,11 +43,11 @@ use crate::forks::{find_report_url, has_forked, report_fork};
 use crate::history::check_log_not_forked;
 use crate::markers::{Marker, MissingEntries};
 use crate::member_history::MemberHistory;
-use crate::raft_types::{StoredMembership, Vote, VoteRequest, to_position};
+use crate::raft_types::{StoredMembership, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
 use crate::rejoin::{
-    Fence, LogPosition, MemberReport, RecordId, RecordReport, RoundConditions, Waiver,
-    find_latest_records, find_valid_confirmations,
+    EvidenceRule, Fence, LogPosition, MemberReport, PartialRejoin, RecordId, RecordReport,
+    RoundConditions, RunReports, Waiver, find_latest_records, find_valid_confirmations,
 };
 use crate::report_delivery::send_report_to_quorum;
 use crate::status::RecoveryCause;
@@ -72,6 +77,7 @@ enum Answer {
         state: Result<Box<PeerState>, PeerError>,
     },
     RejoinEntry(Option<LogPosition>),
+    PartialRound(RunReports),
     ForkReported,
 }
 
@@ -89,6 +95,8 @@ struct RejoinCoordinator<'a> {
     failed_urls: BTreeSet<String>,
     warned_urls: BTreeSet<String>,
     is_rejoin_entry_pending: bool,
+    partial_rejoin: Option<PartialRejoin>,
+    is_partial_round_pending: bool,
     /// Seeds that have neither answered nor failed yet.
     untried_seeds: BTreeSet<String>,
     answered_urls: BTreeSet<String>,
@@ -159,6 +167,8 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
         failed_urls: BTreeSet::new(),
         warned_urls: BTreeSet::new(),
         is_rejoin_entry_pending: false,
+        partial_rejoin: None,
+        is_partial_round_pending: false,
         has_seed_answered: false,
         has_seed_named_cluster: false,
         quorum_reported_at: None,
@@ -192,6 +202,7 @@ pub(crate) async fn run_admission(context: &Arc<Context>, consensus: &Consensus)
                 admission.remaining_discovery_time =
                     admission.remaining_discovery_time.saturating_sub(POLL_INTERVAL);
                 admission.send_requests().await;
+                admission.start_partial_round();
             }
             () = context.admission_wakeup.notified() => admission.send_requests().await,
             _ = view.changed() => admission.send_requests().await,
@@ -299,6 +310,69 @@ impl RejoinCoordinator<'_> {
         }
     }
 
+    /// Asks the voters that answer for their run reports, if only silent voters keep this node waiting.
+    fn start_partial_round(&mut self) {
+        let Some((rule, voters)) = self.plan_partial_round() else {
+            return;
+        };
+        self.partial_rejoin
+            .take_if(|partial| partial.get_rule() != rule);
+        let min_term = (self.partial_rejoin)
+            .get_or_insert_with(|| PartialRejoin::new(rule))
+            .get_min_term();
+        self.is_partial_round_pending = true;
+        let round = fetch_run_reports(self.context, self.consensus, voters, min_term);
+        self.requests.push(round.map(Answer::PartialRound).boxed());
+    }
+
+    /// Returns the rule and the voters of the next partial round, if one is due.
+    fn plan_partial_round(&self) -> Option<(EvidenceRule, Vec<Member>)> {
+        let newest = self.newest.as_ref()?;
+        let voters = newest.report.voters.iter();
+        let (silent_voters, voters): (Vec<_>, Vec<_>) = voters
+            .filter_map(|voter| self.members.get(voter).cloned())
+            .partition(|voter| self.failed_urls.contains(&voter.url));
+        let membership = newest.membership.log_id().map(to_position)?;
+        let rule = EvidenceRule::new(membership, newest.report.voters.len());
+        let (fence, waiver_epoch) = {
+            let rejoin = self.consensus.rejoin.lock();
+            (rejoin.get_fence(), rejoin.get_waiver_epoch())
+        };
+        let has_other_source = match fence {
+            Some(_) => self.context.view.borrow().leader.is_some(),
+            None => self.find_valid_confirmations().is_some(),
+        };
+        let is_due = !self.is_partial_round_pending
+            && !silent_voters.is_empty()
+            && voters.len() > rule.required_disk_count
+            && !has_other_source
+            && waiver_epoch == 0
+            && self.context.required_version.get() >= ClusterVersion::V5
+            && self.context.identity.get_cluster_id().is_some()
+            && self.is_listed()
+            && !self.is_discovering_peers()
+            && (self.list_silent_seeds().iter())
+                .all(|url| silent_voters.iter().any(|voter| voter.url == *url))
+            && self.find_emptied_majority().is_none();
+        is_due.then_some((rule, voters))
+    }
+
+    fn record_partial_round(&mut self, reports: RunReports) {
+        self.is_partial_round_pending = false;
+        // A later membership or another seed may have become known during the round.
+        let rule = self.plan_partial_round().map(|(rule, _)| rule);
+        if let Some(partial) = &mut self.partial_rejoin
+            && Some(partial.get_rule()) == rule
+            && let Some(fence) = partial.record_round(reports)
+        {
+            let mut rejoin = self.consensus.rejoin.lock();
+            if rejoin.get_fence().is_none() {
+                tracing::info!("enough voters have reported; not waiting for missing members");
+            }
+            rejoin.record_partial_fence(fence);
+        }
+    }
+
     fn record_answer(&mut self, answer: Answer) {
         match answer {
             Answer::Description { round, url, state } => {
@@ -351,6 +425,7 @@ impl RejoinCoordinator<'_> {
                     Err(_) => {}
                 }
             }
+            Answer::PartialRound(reports) => self.record_partial_round(reports),
             Answer::ForkReported => {}
             Answer::RejoinEntry(position) => {
                 self.is_rejoin_entry_pending = false;
@@ -460,22 +535,14 @@ impl RejoinCoordinator<'_> {
 
     /// Returns whether the next campaign of a sole voter is in a term above the fence's.
     async fn raise_vote_to_fence(&mut self) -> bool {
-        let (Consensus { raft, wal, .. }, replica) = (self.consensus, self.context.get_replica());
-        let term = wal.get_fence_term()
+        let term = self.consensus.wal.get_fence_term()
             + if self.is_sole_voter() {
                 self.skipped_term_count
             } else {
                 0
             };
-        let is_raised = || wal.get_vote().map_or(0, |vote| vote.leader_id.term) >= term;
-        if !is_raised() {
-            let vote = Vote::new(term, replica);
-            // Raft refuses during a leader's lease, and the caller then tries again.
-            let _ = raft
-                .vote(VoteRequest::new(vote, wal.get_last_log_id()))
-                .await;
-        }
-        is_raised()
+        let replica = self.context.get_replica();
+        self.consensus.raise_term(term, replica).await
     }
 
     fn get_last_log(&self) -> Option<LogPosition> {
@@ -491,11 +558,14 @@ impl RejoinCoordinator<'_> {
 
     /// Returns whether a node that has yet to answer may know of a later membership.
     fn may_have_unknown_voters(&self) -> bool {
+        self.is_discovering_peers() || self.is_awaiting_seeds()
+    }
+
+    fn is_discovering_peers(&self) -> bool {
         !self.remaining_discovery_time.is_zero()
             || self.branches.has_mixed_reports()
             // A removed seed is not awaited, but it may have been added again.
             || !self.untried_seeds.is_empty()
-            || self.is_awaiting_seeds()
     }
 
     /// [`Self::lacks_source`] covers a sole voter.

@@ -18,7 +18,9 @@ use tokio::sync::{Notify, RwLock, watch};
 
 use crate::branch::list_log_epochs;
 use crate::catch_up::CatchUpTarget;
+use crate::config::ReplicaId;
 use crate::context::Context;
+use crate::election::GrantedVote;
 use crate::faults::check_disk_space;
 use crate::history::check_log_not_forked;
 use crate::markers::{Marker, UNKNOWN_LOST_POSITION, read_lost_position};
@@ -27,7 +29,7 @@ use crate::raft_types::{
     AppendRequest, LogId, Raft, StoredMembership, Types, Vote, VoteRequest, VoteResponse, get_term,
     to_position,
 };
-use crate::rejoin::{MemberReport, Refusal, Rejoin};
+use crate::rejoin::{MemberReport, Refusal, Rejoin, RunId};
 use crate::state_machine::{Applier, StateMachine, get_checkpoint_state};
 use crate::transport::{NodeDescription, NodeDetails, RequestError, Response};
 use crate::wal::{PeerLog, Wal, WalGuard, WalOptions};
@@ -90,7 +92,7 @@ impl OpenLog {
         // checkpoint.
         let last_term = wal.get_last_log_id().as_ref().map_or(0, get_term);
         let least_term = last_term.max(wal.get_fence_term());
-        if least_term > wal.get_vote().map_or(0, |vote| vote.leader_id.term) {
+        if least_term > wal.get_vote_term() {
             wal.set_vote(Vote::new(least_term, context.get_replica()));
         }
         context.logged_membership.set_log(&wal);
@@ -128,6 +130,8 @@ pub(crate) struct Consensus {
     pub(crate) applier: Arc<Applier>,
     pub(crate) rejoin: Arc<Mutex<Rejoin>>,
     pub(crate) has_stored_fence: watch::Sender<bool>,
+    pub(crate) run_id: RunId,
+    pub(crate) granted_vote: GrantedVote,
     pub(crate) catch_up_target: watch::Sender<Option<CatchUpTarget>>,
     pub(crate) restart_requested: Notify,
     /// Shared by the appends in Raft. While it is held exclusively, a follower commits nothing.
@@ -183,6 +187,8 @@ impl Consensus {
             applier,
             rejoin,
             has_stored_fence,
+            run_id: rand::random(),
+            granted_vote: GrantedVote::default(),
             catch_up_target: watch::Sender::new(None),
             restart_requested: Notify::new(),
             append_lock: RwLock::new(()),
@@ -333,6 +339,9 @@ impl Consensus {
         if let Some(rejection) = check_vote(context, &self.rejoin, &request)? {
             return Ok(rejection);
         }
+        if is_pre_vote && let Some(vote) = self.granted_vote.find_pending_vote(context) {
+            return Ok(VoteResponse::new(vote, None, false));
+        }
         let detector = &context.detector;
         if is_pre_vote
             && let Some(grant) = detector.grant_pre_vote(&request, self.wal.get_last_log_id())
@@ -343,11 +352,26 @@ impl Consensus {
         request.leadership_transfer_from = request
             .leadership_transfer_from
             .or(detector.get_suspected_vote());
-        let response = match is_pre_vote {
-            true => self.raft.pre_vote(request).await,
-            false => self.raft.vote(request).await,
-        };
-        response.map_err(refuse_when_stopped)
+        if is_pre_vote {
+            return (self.raft.pre_vote(request).await).map_err(refuse_when_stopped);
+        }
+        let response = self.raft.vote(request).await.map_err(refuse_when_stopped)?;
+        if response.vote_granted {
+            self.granted_vote.record_grant(response.vote);
+        }
+        Ok(response)
+    }
+
+    /// Votes for `candidate` in `term`, unless the vote has reached that term. Returns whether it
+    /// now has. Raft refuses during a leader's lease.
+    pub(crate) async fn raise_term(&self, term: u64, candidate: ReplicaId) -> bool {
+        if self.wal.get_vote_term() < term {
+            let vote = Vote::new(term, candidate);
+            let request = VoteRequest::new(vote, self.wal.get_last_log_id());
+            // The stored vote shows the result.
+            let _ = self.raft.vote(request).await;
+        }
+        self.wal.get_vote_term() >= term
     }
 }
 

@@ -32,6 +32,7 @@ mod config;
 mod consensus;
 mod context;
 mod copy_pacer;
+mod election;
 mod failover;
 mod faults;
 mod fork_marker;

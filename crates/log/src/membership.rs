@@ -1,7 +1,8 @@
 //! Adds, removes and replaces members. The leader carries out a change.
 //!
 //! A change that adds a voter has a joint entry, which the witnesses must store before the final
-//! one. A removal has one entry, because only voters of the previous membership can commit it.
+//! one. A removal has one entry, because only voters of the previous membership can commit it,
+//! unless half of those could commit it while the other half [suffice for a rejoin](is_half_sufficient).
 //!
 //! A new member votes only after it has caught up, and no change may leave the voters without a
 //! live quorum, or an earlier membership with too few [witnesses](crate::witnesses).
@@ -26,6 +27,7 @@ use crate::context::Context;
 use crate::forks::{has_conflicting_membership, lacks_membership};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
 use crate::raft_types::{LogId, StoredMembership, Types};
+use crate::rejoin::is_half_sufficient;
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, MembershipChange, Peer, PeerError, Request, RequestError,
 };
@@ -302,7 +304,7 @@ fn require_membership(log_id: Option<LogId>) -> [Precondition<Types>; 1] {
     }]
 }
 
-/// Returns the membership between `current` and `voters`, unless one set of `current` contains them.
+/// Returns the membership between `current` and `voters`, unless the change needs only one entry.
 ///
 /// Raft itself skips it whenever the quorums intersect. A new voter could then complete a quorum
 /// that has too few witnesses.
@@ -312,7 +314,9 @@ fn build_joint_membership(
     removed_learner: Option<ReplicaId>,
 ) -> Result<Option<Membership<ReplicaId, Member>>> {
     let mut voter_sets = current.membership().get_joint_config().clone();
-    if voter_sets.iter().any(|set| voters.is_subset(set)) {
+    let needs_old_quorum =
+        matches!(&voter_sets[..], [set] if set != voters && is_half_sufficient(set.len()));
+    if !needs_old_quorum && voter_sets.iter().any(|set| voters.is_subset(set)) {
         return Ok(None);
     }
     voter_sets.push(voters.clone());

@@ -21,6 +21,7 @@ use crate::TIMING_TARGET;
 use crate::config::{Member, ReplicaId};
 use crate::consensus::check_vote;
 use crate::context::Context;
+use crate::election::VoteCounter;
 use crate::raft_types::{
     AppendRequest, Types, Vote, VoteRequest, VoteResponse, estimate_entry_size,
 };
@@ -43,11 +44,16 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct NetworkFactory {
     context: Arc<Context>,
     rejoin: Arc<Mutex<Rejoin>>,
+    vote_counter: Arc<VoteCounter>,
 }
 
 impl NetworkFactory {
     pub(crate) fn new(context: Arc<Context>, rejoin: Arc<Mutex<Rejoin>>) -> Self {
-        Self { context, rejoin }
+        Self {
+            context,
+            rejoin,
+            vote_counter: Arc::default(),
+        }
     }
 
     fn create_client(&self, target: &Member, append_lane: Lane) -> RaftClient {
@@ -130,7 +136,18 @@ impl NetVote<Types> for RaftClient {
         request: VoteRequest,
         _: RPCOption,
     ) -> Result<VoteResponse, RPCError<Types>> {
-        self.request_vote(request, Request::Vote).await
+        let vote = request.vote;
+        let response = self.request_vote(request, Request::Vote).await?;
+        let NetworkFactory {
+            context,
+            vote_counter,
+            ..
+        } = &self.factory;
+        let voter = self.target.replica;
+        if response.vote_granted && !vote_counter.confirm_grant(context, vote, voter).await {
+            return Err(PeerError::NoResponse.into());
+        }
+        Ok(response)
     }
 
     async fn pre_vote(

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use openraft::LinearizerOption;
 use tidegate_core::Error;
 
+use crate::admission::report_run;
 use crate::batch::{BatchPart, CommandBatch};
 use crate::checksums::report_checksums;
 use crate::consensus::Consensus;
@@ -99,6 +100,11 @@ pub(crate) async fn handle_request(
         }
         Request::PreVote(request) => {
             Response::Vote(consensus.handle_vote(context, request, true).await?)
+        }
+        Request::ConfirmVote(vote) if consensus.granted_vote.has_granted(vote) => Response::Done,
+        Request::ConfirmVote(_) => return Err(RequestError::Recovering),
+        Request::FetchRunReport { min_term } => {
+            Response::RunReport(report_run(context, &consensus, min_term).await?)
         }
         // Raft starts this election even while elections are disabled.
         Request::TransferLeader(_) if context.get_recovery_cause().is_some() => {

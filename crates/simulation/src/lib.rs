@@ -2,4 +2,5 @@
 
 pub mod membership_model;
 pub mod model;
+pub mod partial_model;
 pub mod record_model;

@@ -1,12 +1,13 @@
 //! A model of membership changes, old disks and reboots, checked exhaustively with stateright.
 //!
 //! [`crate::model`] assumes that a recovery asks the current voters. This model checks that assumption. A
-//! cluster starts with one node, and then adds, removes, replaces and re-adds voters, as far as
+//! cluster starts with its founders, and then adds, removes, replaces and re-adds voters, as far as
 //! [`MembershipRecords::find_revivable_membership`] allows. Any quorum stores each entry, and the other
 //! nodes fall behind. Before each change, the operator may update the seeds of one voter.
 //!
 //! In every state, all nodes reboot. Up to half of the voters and all retired nodes have old or empty
-//! disks, and the retired nodes have no seeds. Each voter then runs [`Rejoin`].
+//! disks, and the retired nodes have no seeds. Each voter then runs [`Rejoin`], or does without the
+//! silent voters where [`EvidenceRule`] allows it. The voters that lack a change also try that without a reboot.
 //!
 //! No voter may recover without a committed entry, and the voters must recover without the retired
 //! nodes. Elections, uncommitted entries and aliases of URLs are not modelled.
@@ -16,11 +17,11 @@ use std::collections::BTreeSet;
 use stateright::{Checker, Model, Property};
 use tidegate_log::ReplicaId;
 use tidegate_log::rejoin::{
-    Fence, LogPosition, MemberReport, MembershipRecord, MembershipRecords, ProposedVoter, Rejoin,
-    RoundConditions,
+    DiskState, EvidenceRule, Fence, LogPosition, MemberReport, MembershipRecord, MembershipRecords,
+    ProposedVoter, Rejoin, RoundConditions, is_half_sufficient,
 };
 
-const MAX_NODE_COUNT: usize = 6;
+const MAX_NODE_COUNT: usize = 7;
 
 /// A set of nodes, with one bit for each. A node's URL is its replica number.
 pub type NodeMask = u8;
@@ -42,6 +43,12 @@ pub enum MembershipRule {
     SkipJointWait,
     /// An addition has no joint entry, like a removal.
     SkipJointEntry,
+    /// No removal has a joint entry.
+    SkipJointRemoval,
+    /// A change is checked as if every recovery awaited all of its voters.
+    IgnoreSilentVoter,
+    /// A recovery without some voters awaits no seed either.
+    IgnoreSeedsWithSilentVoter,
 }
 
 /// The rule to check and the bounds of the search.
@@ -49,8 +56,10 @@ pub enum MembershipRule {
 pub struct MembershipModel {
     /// The rule for changes and recoveries.
     pub rule: MembershipRule,
-    /// The number of nodes, at most 6.
+    /// The number of nodes, at most 7.
     pub node_count: usize,
+    /// The number of voters in the first membership, which have each other as seeds.
+    pub founder_count: usize,
     /// The most membership changes.
     pub max_changes: usize,
     /// How many of the first changes only add a voter.
@@ -99,6 +108,7 @@ pub enum Action {
 
 const IS_SAFE: &str = "no voter recovers without a committed entry";
 const IS_SAFE_WITH_HALF_INTACT: &str = "half of the voters on old disks do not recover";
+const IS_CHANGE_VISIBLE: &str = "the voters that lack a committed change give no bound";
 const IS_LIVE: &str = "the voters recover without the retired nodes";
 const IS_USEFUL: &str = "every node becomes a voter";
 
@@ -174,6 +184,27 @@ impl State {
             .fold(0, |current, node| current | 1 << node)
     }
 
+    /// Returns whether `reporters` give a bound with the first `length` entries, if all have `disk_state`.
+    fn has_bound(&self, length: usize, reporters: NodeMask, disk_state: DiskState) -> bool {
+        let [old, voters] = self.log[length - 1];
+        let rule = EvidenceRule::new(make_position(length - 1), voters.count_ones() as usize);
+        let reporter_count = (voters & reporters).count_ones() as usize;
+        old == voters && rule.is_sufficient(&[disk_state; MAX_NODE_COUNT][..reporter_count])
+    }
+
+    /// Returns whether the running voters that lack the first entry of the last change give no bound.
+    fn is_change_visible(&self) -> bool {
+        let length = (self.log.len() / 2 * 2).saturating_sub(1);
+        // A final entry has reset the removed nodes, which may have stored the joint entry.
+        if length == 0 || self.log[length] != self.get_last_entry() {
+            return true;
+        }
+        let lagging = (0..MAX_NODE_COUNT)
+            .filter(|&node| self.log_lengths[node] <= length)
+            .fold(0, |lagging, node| lagging | 1 << node);
+        !self.has_bound(length, lagging, DiskState::Current)
+    }
+
     /// Returns the nodes that the first `length` entries have removed.
     fn get_removed_nodes(&self, length: usize) -> NodeMask {
         let used = self.log[..length]
@@ -182,7 +213,12 @@ impl State {
         used & !get_voters(self.log[length - 1])
     }
 
-    fn build_history(&self, indexes: std::ops::Range<usize>) -> MembershipRecords<ReplicaId> {
+    /// With `has_repeated_sets`, every record looks like a joint one, whose recovery awaits all voters.
+    fn build_history(
+        &self,
+        indexes: std::ops::Range<usize>,
+        has_repeated_sets: bool,
+    ) -> MembershipRecords<ReplicaId> {
         let mut history = MembershipRecords::default();
         for index in indexes {
             let voters = list_replicas(get_voters(self.log[index]));
@@ -191,7 +227,9 @@ impl State {
                 voter_sets: self.log[index].map(list_replicas).into(),
                 ..MembershipRecord::default()
             };
-            record.voter_sets.dedup();
+            if !has_repeated_sets {
+                record.voter_sets.dedup();
+            }
             history.insert_record(make_position(index), &record);
         }
         history
@@ -209,8 +247,8 @@ impl MembershipModel {
             .checker()
             .finish_when(stateright::HasDiscoveries::AnyFailures);
         let checker = checker.spawn_bfs().join();
-        let loss = checker.discovery(IS_SAFE);
-        if let Some(path) = loss.or_else(|| checker.discovery(IS_SAFE_WITH_HALF_INTACT)) {
+        let mut properties = [IS_SAFE, IS_SAFE_WITH_HALF_INTACT, IS_CHANGE_VISIBLE].into_iter();
+        if let Some(path) = properties.find_map(|property| checker.discovery(property)) {
             return Err(path.into_actions());
         }
         checker.assert_properties();
@@ -305,8 +343,9 @@ impl MembershipModel {
             }
         }));
         let current_voters = list_replicas(state.get_last_entry()[0]);
+        let has_repeated_sets = self.rule == MembershipRule::IgnoreSilentVoter;
         state
-            .build_history(first_index..state.log.len())
+            .build_history(first_index..state.log.len(), has_repeated_sets)
             .find_revivable_membership(
                 &current_voters
                     .into_iter()
@@ -318,6 +357,26 @@ impl MembershipModel {
             .is_none()
     }
 
+    /// Returns the seeds that `node` awaits although they are not `running`.
+    fn find_silent_seeds(
+        &self,
+        state: &State,
+        history: &MembershipRecords<ReplicaId>,
+        running: NodeMask,
+        node: usize,
+    ) -> NodeMask {
+        let (&position, newest) = history.get_records().last_key_value().expect("not empty");
+        let seed_owners = match self.rule {
+            MembershipRule::IgnoreSeeds => 0,
+            MembershipRule::IgnorePeerSeeds => 1 << node,
+            _ => get_voters(state.log[position.index as usize]) & running,
+        };
+        let seeds = iter_nodes(seed_owners).fold(0, |seeds, owner| seeds | state.seeds[owner]);
+        iter_nodes(seeds & !running)
+            .filter(|&seed| !history.is_redundant_seed(&(seed as ReplicaId), position, newest))
+            .fold(0, |silent_seeds, seed| silent_seeds | 1 << seed)
+    }
+
     /// Returns the fence that `node` gets from the `running` nodes, whose longest log is that of `history`.
     fn run_recovery(
         &self,
@@ -327,16 +386,9 @@ impl MembershipModel {
         node: usize,
     ) -> Option<Fence> {
         let (&position, newest) = history.get_records().last_key_value()?;
-        let seed_owners = match self.rule {
-            MembershipRule::IgnoreSeeds => 0,
-            MembershipRule::IgnorePeerSeeds => 1 << node,
-            _ => get_voters(state.log[position.index as usize]) & running,
-        };
-        let seeds = iter_nodes(seed_owners).fold(0, |seeds, owner| seeds | state.seeds[owner]);
         let mut rejoin = Rejoin::new(node as ReplicaId);
         rejoin.set_conditions(RoundConditions {
-            is_suspended: iter_nodes(seeds & !running)
-                .any(|seed| !history.is_redundant_seed(&(seed as ReplicaId), position, newest)),
+            is_suspended: self.find_silent_seeds(state, history, running, node) != 0,
             min_log: None,
         });
         rejoin.record_voters(Some(position), newest.member_urls.keys().copied().collect());
@@ -354,7 +406,14 @@ impl MembershipModel {
     }
 
     /// Returns whether a voter recovers with only `length` entries, although `intact` keep their disks.
-    fn can_revive_prefix(&self, state: &State, length: usize, intact: NodeMask) -> bool {
+    /// With `may_skip_voters`, it may do so without some voters.
+    fn can_revive_prefix(
+        &self,
+        state: &State,
+        length: usize,
+        intact: NodeMask,
+        may_skip_voters: bool,
+    ) -> bool {
         let voters = get_voters(state.get_last_entry());
         let old_voters = get_voters(state.log[length - 1]);
         let mut state = state.clone();
@@ -370,14 +429,28 @@ impl MembershipModel {
             }
             running |= NodeMask::from(state.log_lengths[node] <= length) << node;
         }
-        let history = std::cell::LazyCell::new(|| state.build_history(0..length));
-        iter_nodes(voters & old_voters & running)
-            .any(|node| self.run_recovery(&state, &history, running, node).is_some())
+        let history = std::cell::LazyCell::new(|| state.build_history(0..length, false));
+        let has_bound = |reporters| {
+            may_skip_voters && state.has_bound(length, reporters, DiskState::Unverified)
+        };
+        // A voter that is silent by choice hides its seeds.
+        let can_skip_voter = |node: usize| {
+            iter_choices(old_voters & running & !(1 << node)).any(|silent| {
+                has_bound(running & !silent)
+                    && (self.rule == MembershipRule::IgnoreSeedsWithSilentVoter
+                        || self.find_silent_seeds(&state, &history, running & !silent, node)
+                            & !old_voters
+                            == 0)
+            })
+        };
+        iter_nodes(voters & old_voters & running).any(|node| {
+            can_skip_voter(node) || self.run_recovery(&state, &history, running, node).is_some()
+        })
     }
 
     fn is_safe(&self, state: &State) -> bool {
         iter_quorums(state.get_last_entry()).all(|intact| {
-            !(1..state.log.len()).any(|length| self.can_revive_prefix(state, length, intact))
+            !(1..state.log.len()).any(|length| self.can_revive_prefix(state, length, intact, true))
         })
     }
 
@@ -394,13 +467,13 @@ impl MembershipModel {
                 // No seeds make a recovery await the URLs that it knows as removed.
                 !(1..state.log.len())
                     .filter(|&length| intact & !state.get_removed_nodes(length) != 0)
-                    .any(|length| self.can_revive_prefix(&state, length, intact))
+                    .any(|length| self.can_revive_prefix(&state, length, intact, false))
             })
     }
 
     fn is_live(&self, state: &State) -> bool {
         let voters = get_voters(state.get_last_entry());
-        let history = state.build_history(0..state.log.len());
+        let history = state.build_history(0..state.log.len(), false);
         iter_nodes(voters).all(|node| {
             self.run_recovery(state, &history, voters, node)
                 .is_some_and(|fence| fence.last_log == Some(make_position(state.log.len() - 1)))
@@ -414,7 +487,11 @@ impl Model for MembershipModel {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.append_entry([1, 1], 1);
+        let founders = (1 << self.founder_count) - 1;
+        state.append_entry([founders; 2], founders);
+        if self.founder_count > 1 {
+            state.seeds[..self.founder_count].fill(founders);
+        }
         vec![state]
     }
 
@@ -424,7 +501,9 @@ impl Model for MembershipModel {
             return actions.extend(self.iter_storing_sets([new, new]).map(Action::FinishChange));
         }
         for voters in self.list_next_voters(state) {
-            let is_single_entry = voters & !old == 0
+            let needs_old_quorum = is_half_sufficient(old.count_ones() as usize)
+                && self.rule != MembershipRule::SkipJointRemoval;
+            let is_single_entry = voters & !old == 0 && !needs_old_quorum
                 || self.rule == MembershipRule::SkipJointEntry && old & !voters == 0;
             for prepared_nodes in iter_choices(old & voters) {
                 if is_single_entry {
@@ -498,6 +577,7 @@ impl Model for MembershipModel {
         vec![
             Property::always(IS_SAFE, Self::is_safe),
             Property::always(IS_SAFE_WITH_HALF_INTACT, Self::is_safe_with_half_intact),
+            Property::<Self>::always(IS_CHANGE_VISIBLE, |_, state| state.is_change_visible()),
             Property::always(IS_LIVE, Self::is_live),
             Property::<Self>::sometimes(IS_USEFUL, |model, state| {
                 state.get_last_entry() == [(1 << model.node_count) - 1; 2]

@@ -5,6 +5,7 @@ use tidegate_simulation::membership_model::{MembershipModel, MembershipRule};
 const FOUR_NODES: MembershipModel = MembershipModel {
     rule: MembershipRule::Production,
     node_count: 4,
+    founder_count: 1,
     max_changes: 5,
     initial_addition_count: 0,
     has_lagging_voters: true,
@@ -16,6 +17,45 @@ const FIVE_NODES: MembershipModel = MembershipModel {
     max_changes: 4,
     ..FOUR_NODES
 };
+
+/// Six voters can recover without one of them.
+const SIX_FOUNDERS: MembershipModel = MembershipModel {
+    node_count: 7,
+    founder_count: 6,
+    max_changes: 1,
+    ..FOUR_NODES
+};
+
+#[test]
+fn six_voters_do_not_recover_without_one_after_a_change() {
+    println!("{} states", SIX_FOUNDERS.check().unwrap());
+}
+
+#[test]
+fn six_voters_do_not_recover_without_one_after_several_changes() {
+    let model = MembershipModel {
+        max_changes: 2,
+        has_lagging_voters: false,
+        ..SIX_FOUNDERS
+    };
+    println!("{} states", model.check().unwrap());
+}
+
+#[test]
+fn each_weaker_rule_revives_six_voters_without_one() {
+    for rule in [
+        MembershipRule::SkipJointRemoval,
+        MembershipRule::IgnoreSilentVoter,
+        MembershipRule::IgnoreSeedsWithSilentVoter,
+    ] {
+        let result = MembershipModel {
+            rule,
+            ..SIX_FOUNDERS
+        }
+        .check();
+        assert!(result.is_err(), "{rule:?}");
+    }
+}
 
 #[test]
 fn no_earlier_membership_of_four_nodes_recovers() {
@@ -66,7 +106,11 @@ fn each_weaker_rule_revives_an_earlier_membership() {
 
 #[test]
 fn a_stopped_minority_can_be_removed_without_a_restart() {
-    for model in [FOUR_NODES, FIVE_NODES] {
+    let six_founders = MembershipModel {
+        max_changes: 0,
+        ..SIX_FOUNDERS
+    };
+    for model in [FOUR_NODES, FIVE_NODES, six_founders] {
         let model = MembershipModel {
             max_changes: model.max_changes + 2,
             ..model

@@ -56,6 +56,15 @@ fn forced_recoveries_among_current_disks_lose_no_write_and_no_token() {
 }
 
 #[test]
+fn recoveries_with_silent_voters_lose_no_write() {
+    for replica_count in [5, 6] {
+        let arguments =
+            format!("--replicas={replica_count} --seed-count=4 --seconds=10 --silent-voters");
+        assert_states_are_reached(&arguments, &["partial recoveries"]);
+    }
+}
+
+#[test]
 fn a_damaged_row_never_outvotes_the_intact_one() {
     let arguments = "--replicas=3 --seed-count=8 --seconds=10 --damaged-rows";
     assert_states_are_reached(arguments, &["disputes"]);

@@ -79,7 +79,7 @@ removed in turn (3 replicas, 30 simulated seconds):
 
 ## Checked bounds
 
-The production rule is safe within each of these bounds:
+The model of silent voters has [bounds of its own](silent-voters.md#model-checks). The production rule is safe within each of these:
 
 | Replicas | Terms | Entries | Restarts of one | Restarts of all | Rounds | States |
 |---|---|---|---|---|---|---|

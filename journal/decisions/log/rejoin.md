@@ -1,6 +1,6 @@
 # The rejoin rule
 
-Status: superseded in part by [flush-record.md](flush-record.md)
+Status: superseded in part by [flush-record.md](flush-record.md) and [silent-voters.md](silent-voters.md)
 
 The header of `crates/log/src/rejoin/mod.rs` has the rule and its argument. This is how it got there. [The flush record](flush-record.md)
 supersedes it for a process that restarts without a reboot.

@@ -98,6 +98,8 @@ pub enum Fault {
     ProceedWithout,
     /// A row of a victim changes such that no CRC shows it, while the nodes that could outvote it are down
     ChecksumDispute,
+    /// Some voters reboot, and then all, with old or empty disks on a minority, while others stay down
+    RebootWithVotersDown,
 }
 
 impl Fault {
@@ -119,6 +121,7 @@ impl Fault {
                 | InterruptedTransfer
                 | ProceedWithout
                 | ChecksumDispute
+                | RebootWithVotersDown
         )
     }
 
@@ -230,6 +233,7 @@ impl Runner {
             }
             Fault::LargeClockJump => self.jump_and_correct_clocks(victims).await,
             Fault::RestartWithZoneDown => self.restart_with_zone_down().await,
+            Fault::RebootWithVotersDown => self.reboot_with_voters_down().await,
             Fault::DiskFull => {
                 self.set_faults(victims, json!({"is_disk_full": true}))
                     .await
@@ -304,7 +308,7 @@ impl Runner {
     }
 
     /// Copies the directories of `victims` while they are paused, for a later rollback.
-    fn save_copies(&mut self, victims: &[usize]) -> Result<()> {
+    pub(super) fn save_copies(&mut self, victims: &[usize]) -> Result<()> {
         for &index in victims {
             self.save_copy(index, &self.get_copy_directory(index))?;
         }
@@ -330,7 +334,11 @@ impl Runner {
         self.restore_directories(victims, is_rollback).await
     }
 
-    async fn restore_directories(&mut self, victims: &[usize], is_rollback: bool) -> Result<()> {
+    pub(super) async fn restore_directories(
+        &mut self,
+        victims: &[usize],
+        is_rollback: bool,
+    ) -> Result<()> {
         self.cluster.kill_nodes(victims).await?;
         for &index in victims {
             let source = is_rollback.then(|| self.get_copy_directory(index));

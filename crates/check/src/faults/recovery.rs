@@ -46,6 +46,45 @@ impl Runner {
         Ok(())
     }
 
+    /// Reboots as many voters as the rejoin rule allows, and leaves some of them down. The cluster must
+    /// serve again without those, although up to a minority of the others have old or empty disks.
+    pub(super) async fn reboot_with_voters_down(&mut self) -> Result<()> {
+        let voter_count = self.cluster.replica_count;
+        let minority_size = (voter_count - 1) / 2;
+        // From six voters on, half of an even number can admit the others, and so can all but one.
+        let is_half_sufficient = voter_count >= 6 && voter_count.is_multiple_of(2);
+        let partial_count = minority_size + usize::from(is_half_sufficient);
+        let partial_down_count = partial_count.saturating_sub(self.rng.random_range(1..=2));
+        for (rebooted_count, down_count) in [
+            (partial_count, partial_down_count),
+            (voter_count, usize::from(is_half_sufficient)),
+        ] {
+            self.cluster.heal().await?;
+            self.wait_for_recovery().await?;
+            let mut voters = Vec::from_iter(0..voter_count);
+            voters.shuffle(&mut self.rng);
+            let (down, started) = voters[..rebooted_count].split_at(down_count);
+            let damaged = &started[..minority_size.min(started.len())];
+            let is_rollback = self.rng.random();
+            if is_rollback {
+                self.save_copies(damaged)?;
+                self.workload.wait_for_progress(20).await?;
+            }
+            let event = format!(
+                "{started:?} reboot while {down:?} are down; damaged {damaged:?}, rollback: {is_rollback}"
+            );
+            self.note_event(event.clone());
+            self.cluster.reboot_nodes(&voters[..rebooted_count]).await?;
+            self.restore_directories(damaged, is_rollback).await?;
+            started
+                .iter()
+                .try_for_each(|&index| self.cluster.nodes[index].restart())?;
+            self.workload.wait_for_progress(30).await.context(event)?;
+            self.note_event("the majority serves".into());
+        }
+        Ok(())
+    }
+
     /// Moves the clocks of `victims`, and then those of all nodes, ahead and back. The cluster must
     /// serve again after each correction.
     pub(super) async fn jump_and_correct_clocks(&mut self, victims: &[usize]) -> Result<()> {

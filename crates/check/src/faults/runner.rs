@@ -172,7 +172,10 @@ impl Runner {
         let mut round_count = 0;
         let mut faults = self.schedule.faults.clone();
         if let Some(binary) = new_binary {
+            // A cluster below version 5 waits for every voter.
+            (self.schedule.faults).retain(|&fault| fault != Fault::RebootWithVotersDown);
             self.upgrade_nodes(binary).await?;
+            self.schedule.faults.clone_from(&faults);
         }
         self.workload.require_current_version();
         while round_count < faults.len() || self.start.elapsed() < self.schedule.minimum_duration {

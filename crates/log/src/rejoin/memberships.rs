@@ -7,6 +7,9 @@
 //! **Invariant:** each earlier membership that has a current voter has more witnesses than a minority
 //! of the current voters. So it cannot recover, whatever the state of the retired nodes.
 //!
+//! If that membership [can recover without any one voter](super::is_half_sufficient), the invariant
+//! holds without each such voter and its seeds.
+//!
 //! From three voters on, its recovery must also await a majority of them, which is one more if their
 //! number is even. Once they have all stored the change, half of the disks can then be old.
 //!
@@ -25,7 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::LogPosition;
+use super::{LogPosition, is_half_sufficient};
 use crate::config::ReplicaId;
 
 /// What is known of one membership entry.
@@ -93,6 +96,15 @@ impl<Url: Ord> MembershipRecord<Url> {
         self.member_urls
             .iter()
             .filter(|(replica, _)| self.voter_sets.iter().any(|set| set.contains(replica)))
+    }
+
+    /// Returns the voters of which a recovery after a reboot can do without any one.
+    fn iter_dispensable_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        let voters = match &self.voter_sets[..] {
+            [voters] if is_half_sufficient(voters.len()) => Some(voters),
+            _ => None,
+        };
+        voters.into_iter().flatten().copied()
     }
 
     /// A sole voter may have moved to another URL.
@@ -167,10 +179,6 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
         informed_voters: &BTreeSet<ReplicaId>,
     ) -> Option<RevivableMembership> {
         let required_count = count_required_witnesses(voters.len());
-        let select_voters = |is_selected: &dyn Fn(&ProposedVoter<Url>) -> bool| {
-            let selected = voters.iter().filter(|voter| is_selected(voter));
-            BTreeSet::from_iter(selected.map(|voter| voter.replica))
-        };
         let current_voters = BTreeSet::from_iter(current_voter_urls.keys().copied());
         let mut removed_voters = current_voter_urls.clone();
         removed_voters.retain(|&replica, _| voters.iter().all(|voter| voter.replica != replica));
@@ -178,8 +186,13 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
         let mut known = Self {
             records: BTreeMap::new(),
         };
-        self.records.iter().find_map(|(&position, record)| {
+        let mut check_recovery = |position, record: &MembershipRecord<Url>, silent_voter| {
             known.insert_record(position, record);
+            let select_voters = |is_selected: &dyn Fn(&ProposedVoter<Url>) -> bool| {
+                let selected = voters.iter().filter(|voter| is_selected(voter));
+                let replicas = selected.map(|voter| voter.replica);
+                BTreeSet::from_iter(replicas.filter(|&replica| Some(replica) != silent_voter))
+            };
             let remaining_voters =
                 select_voters(&|voter| record.has_voter(voter.replica, &voter.url));
             if remaining_voters.is_empty() {
@@ -218,9 +231,12 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                     .saturating_sub(max_removed_witnesses),
             };
             // No seeds can make up for URLs that were removed.
-            let required_awaited_count = possible_witnesses
-                .len()
-                .clamp(required_count, count_required_awaited_voters(voters.len()));
+            let required_awaited_count = match silent_voter {
+                Some(_) => required_count,
+                None => possible_witnesses
+                    .len()
+                    .clamp(required_count, count_required_awaited_voters(voters.len())),
+            };
             let witnesses = select_voters(&|voter| {
                 awaited.contains(&voter.replica)
                     && (informed_voters.contains(&voter.replica)
@@ -244,6 +260,11 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                 voters: record.iter_voters().map(|(&replica, _)| replica).collect(),
                 cause,
             })
+        };
+        self.records.iter().find_map(|(&position, record)| {
+            let silent_voters = record.iter_dispensable_voters().map(Some);
+            (std::iter::once(None).chain(silent_voters))
+                .find_map(|silent_voter| check_recovery(position, record, silent_voter))
         })
     }
 }

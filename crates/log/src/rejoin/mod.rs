@@ -3,14 +3,16 @@
 //! An older copy of a data directory looks valid locally, so after every start a replica assumes
 //! that it has forgotten votes and acknowledgements. It grants no vote, does not campaign, and
 //! acknowledges no entry or heartbeat until it has a [`Fence`]: a term and a log position that
-//! bound what it can have promised before. It gets one from any of three sources:
+//! bound what it can have promised before. It gets one from any of four sources:
 //!
 //! 1. a rejoin entry that it requested after the start and that a quorum committed without it;
 //! 2. two rounds of reports from all voters and seeds, the second requested after the first is
 //!    complete. The fence is the highest term and the newest log in both rounds. The voters are
 //!    those of the newest reported log, including any whose removal is not committed;
 //! 3. its previous fence, if a [`FlushRecord`] proves that the disk has lost nothing since, and a
-//!    quorum confirms that the replica has not run under another record.
+//!    quorum confirms that the replica has not run under another record;
+//! 4. reports from only some voters, which have first raised their terms. `partial.rs` has that rule
+//!    and its argument.
 //!
 //! From then on it behaves as if it had voted in the fence's term and held the fence's log:
 //!
@@ -47,7 +49,7 @@
 //!   was complete before the second round began.
 //!
 //! One round is not enough, because a node that has already reported can complete a quorum during
-//! the round. Reports from only a quorum are not enough either when several disks are old.
+//! the round. Reports from just any quorum are not enough either when several disks are old.
 //!
 //! **With the flush record,** A has every vote and entry that it acknowledged since it got its
 //! previous fence, and that fence covers the earlier ones. This is the restart that Raft allows.
@@ -61,6 +63,7 @@
 
 mod confirmation;
 mod memberships;
+mod partial;
 
 use std::collections::BTreeSet;
 
@@ -71,6 +74,9 @@ pub use self::confirmation::{
 };
 pub use self::memberships::{
     MembershipRecord, MembershipRecords, ProposedVoter, RevivableMembership, RevivalCause,
+};
+pub use self::partial::{
+    DiskState, EvidenceRule, PartialRejoin, RunId, RunReport, RunReports, is_half_sufficient,
 };
 use crate::config::ReplicaId;
 
@@ -255,6 +261,13 @@ impl Rejoin {
     /// if [`find_latest_records`] includes this replica.
     pub fn record_previous_fence(&mut self, fence: Fence) {
         self.fence.get_or_insert(fence);
+    }
+
+    /// Records a fence from [`PartialRejoin::record_round`], unless an operator has waived members.
+    pub fn record_partial_fence(&mut self, fence: Fence) {
+        if self.waiver.is_none() {
+            self.update_fence(fence);
+        }
     }
 
     /// Returns whether a quorum has reported in this round, which an operator has not shortened.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_core::{BuildVersion, Error, Timestamp};
 
 use super::PeerError;
+use crate::admission::RunAnswer;
 use crate::batch::CommandBatch;
 use crate::branch::Branch;
 use crate::checksums::{ChecksumReport, CollectionChecksums};
@@ -181,6 +182,12 @@ pub(crate) enum Request {
     FetchPosition,
     /// Needs cluster version 4.
     Difference(DifferenceRequest),
+    /// Asks a voter to store `min_term`, and for its report. Needs cluster version 5.
+    FetchRunReport {
+        min_term: u64,
+    },
+    /// Asks whether the voter's present run has granted this vote. Needs cluster version 5.
+    ConfirmVote(Vote),
 }
 
 /// The body of an envelope.
@@ -334,6 +341,7 @@ pub(crate) enum Response {
     /// Holds the position of a reply of release 0.4.
     RetiredPosition,
     Difference(DifferenceResponse),
+    RunReport(RunAnswer),
 }
 
 impl Response {

@@ -209,6 +209,11 @@ impl Wal {
         self.shared.state.lock().hard_state.vote = Some(vote);
     }
 
+    /// Returns the term of the vote, or 0 without one.
+    pub(crate) fn get_vote_term(&self) -> u64 {
+        self.get_vote().map_or(0, |vote| vote.leader_id.term)
+    }
+
     pub(crate) fn get_fence_term(&self) -> u64 {
         self.shared.state.lock().hard_state.fence_term
     }

@@ -19,6 +19,7 @@ mod preconditions;
 mod recovery;
 mod repeats;
 mod replication;
+mod silent_voters;
 mod sole_copy;
 mod striping;
 mod transfers;

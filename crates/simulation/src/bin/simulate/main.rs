@@ -73,6 +73,9 @@ struct Arguments {
     /// Also change a row in one replica's checkpoint, such that only the checksums show it.
     #[arg(long, conflicts_with_all = ["removable_replicas", "earlier_memberships"])]
     damaged_rows: bool,
+    /// Also reboot machines while other voters stay down.
+    #[arg(long)]
+    silent_voters: bool,
     /// Let every disk be lost or rolled back at once, which the promises do not cover.
     #[arg(long)]
     lose_all_disks: bool,
@@ -130,6 +133,7 @@ fn run_seeds(arguments: &Arguments) -> bool {
                 )
                 .args(arguments.forced_recoveries.then_some("--forced-recoveries"))
                 .args(arguments.damaged_rows.then_some("--damaged-rows"))
+                .args(arguments.silent_voters.then_some("--silent-voters"))
                 .args(arguments.lose_all_disks.then_some("--lose-all-disks"))
                 .args(
                     arguments

@@ -1,6 +1,7 @@
 //! A random schedule of crashes, lost and old disks, partitions, lag and clock jumps.
 
 mod recovery;
+mod silent_voters;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -57,6 +58,10 @@ enum Fault {
     SlowAllLinks,
     /// Powers every machine off, and runs `proceed-without` for one.
     ProceedWithout,
+    /// Starts the stopped replicas, except one.
+    RestartOthers,
+    /// Powers off as many machines as the cluster must recover from without some of them.
+    RecoverWithSilentVoters,
     /// Changes a row in the checkpoint, such that no CRC shows it.
     DamageRows,
     /// Ends all faults except crashes and removals.
@@ -119,6 +124,13 @@ impl FaultInjector {
                 (Fault::StallDisk, 2),
                 (Fault::SlowAllLinks, 1),
             ]);
+        }
+        if arguments.silent_voters {
+            weights.extend([(Fault::PowerOffAll, 2), (Fault::RestartOthers, 12)]);
+            // No replica recovers without a voter during a change of the voters.
+            if arguments.removable_replicas == 0 && arguments.founders.is_none() {
+                weights.push((Fault::RecoverWithSilentVoters, 4));
+            }
         }
         if arguments.damaged_rows {
             weights.push((Fault::DamageRows, 10));
@@ -261,8 +273,10 @@ impl FaultInjector {
                     self.apply_fault(cluster, Fault::PowerOff, replica)?;
                 }
             }
-            Fault::RestartAll => {
-                for name in replicas.map(get_host_name) {
+            Fault::RestartAll | Fault::RestartOthers => {
+                let is_started =
+                    |&other: &_| other != replica || matches!(fault, Fault::RestartAll);
+                for name in replicas.filter(is_started).map(get_host_name) {
                     if !cluster.simulation.is_host_running(name.as_str()) {
                         cluster.simulation.bounce(name);
                     }
@@ -335,6 +349,7 @@ impl FaultInjector {
                 cluster.run_for(Duration::from_millis(rand::random_range(4000..7000)))?;
             }
             Fault::ProceedWithout => self.proceed_without(cluster, replica)?,
+            Fault::RecoverWithSilentVoters => self.recover_with_silent_voters(cluster)?,
             Fault::DamageRows => self.damage_rows(cluster, replica)?,
             Fault::HandOverLeadership => {
                 if let Some(node) = nodes.get_node(replica) {

@@ -26,6 +26,7 @@ const COMPARISON_TIME: Duration = Duration::from_secs(4);
 /// How often a run has reached each state.
 #[derive(Default)]
 pub struct RecoveryCounts {
+    pub(super) partial_recovery_count: usize,
     forced_recovery_count: usize,
     fork_count: usize,
     dispute_count: usize,
@@ -36,8 +37,12 @@ impl fmt::Display for RecoveryCounts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} forced recoveries, {} forks, {} disputes, {} rebuilds",
-            self.forced_recovery_count, self.fork_count, self.dispute_count, self.rebuild_count
+            "{} partial recoveries, {} forced recoveries, {} forks, {} disputes, {} rebuilds",
+            self.partial_recovery_count,
+            self.forced_recovery_count,
+            self.fork_count,
+            self.dispute_count,
+            self.rebuild_count
         )
     }
 }
