@@ -287,7 +287,7 @@ fn a_start_caches_the_vectors_that_scans_of_codes_score() {
         value: Some(&ClusterVersion::V4.to_number().to_le_bytes()),
     }));
     let settings = CollectionSettings::new(rows[0].vector.len(), Metric::L2);
-    fixture.apply(Operation::CreateCollection(settings));
+    fixture.apply(Operation::from_settings(settings));
     fixture.write(&rows, &[]);
     wait_for_codes(&fixture, &rows);
     let directory = fixture.close();
