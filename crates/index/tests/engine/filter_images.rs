@@ -99,6 +99,12 @@ fn read_attribute_files(directory: &TempDir) -> Files {
     files
 }
 
+fn read_header_size(directory: &TempDir) -> usize {
+    let mut files = read_attribute_files(directory).into_iter();
+    let header = files.find(|(path, _)| path.extension() != Some("part".as_ref()));
+    header.unwrap().1.len()
+}
+
 fn has_bytes(files: &Files, marker: &[u8]) -> bool {
     (files.values()).any(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
 }
@@ -247,13 +253,6 @@ fn a_purge_erases_a_centroid_that_a_deleted_outlier_has_determined() {
     rows[0].vector.iter_mut().for_each(|value| *value *= 1e6);
     // The sample of the centroid includes the first slot.
     let directory = create_uncoded_fixture(&rows).close();
-    let read_header_size = |directory: &TempDir| {
-        let files = read_attribute_files(directory);
-        let mut headers = files
-            .iter()
-            .filter(|(path, _)| path.extension() != Some("part".as_ref()));
-        headers.next().unwrap().1.len()
-    };
     // The list of parts makes a header vary by much less.
     let centroid_bytes = DIMENSION * size_of::<f32>();
     let max_plain_size = read_header_size(&directory) + centroid_bytes / 2;
@@ -270,6 +269,26 @@ fn a_purge_erases_a_centroid_that_a_deleted_outlier_has_determined() {
     assert!(read_header_size(&directory) < max_plain_size);
     // The image has only the demand for codes now.
     assert_codes_serve(&Fixture::open(directory), &rows[1..]);
+}
+
+#[test]
+fn a_purge_that_could_replace_one_part_erases_an_outdated_centroid() {
+    let mut fixture = Fixture::open(create_fixture(&create_rows(0)).close());
+    fixture.wait_until_indexed();
+    // They move the mean, and their parts are less than half of the image.
+    let mut distant_rows = Vec::from_iter((ROW_COUNT..17_000).map(|row| create_row(row, row)));
+    distant_rows.iter_mut().for_each(|row| row.vector[0] += 1e3);
+    fixture.write(&distant_rows, &[]);
+    fixture.wait_until_indexed();
+    let directory = fixture.close();
+    let initial_size = read_header_size(&directory);
+
+    let mut fixture = Fixture::open(directory);
+    fixture.wait_until_indexed();
+    fixture.write(&[], &[ROW_COUNT]);
+    fixture.engine.purge_files().unwrap();
+    let centroid_bytes = DIMENSION * size_of::<f32>();
+    assert!(read_header_size(&fixture.close()) + centroid_bytes / 2 < initial_size);
 }
 
 #[cfg(target_os = "linux")]
