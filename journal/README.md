@@ -27,6 +27,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Filters that no search has used before](decisions/indexes/filter-codes.md)
 - [Broad filters and conjunctions](decisions/indexes/filter-columns.md)
 - [Bounding the cost of a filter](decisions/indexes/filter-cost.md)
+- [Filter structures after a restart](decisions/indexes/filter-images.md)
 - [Comparing UUIDs, date-times and large integers](decisions/indexes/filter-values.md)
 - [Filters](decisions/indexes/filters.md)
 - [Searches right after a bulk load](decisions/indexes/first-models.md)
