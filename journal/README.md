@@ -753,6 +753,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A revoked key gave `UNAVAILABLE` while half of the seeds were down](bugs/revoked-key-reports-unavailable.md)
 - [51: under an rlimit, a burst of reads raised an alarm that never ended](bugs/rlimit-alarm-never-ends.md)
 - [After a return to 0.3.0, no purge removed the saved indexes of 0.4.0](bugs/rollback-keeps-deleted-attributes.md)
+- [A founder whose disk is from before the growth waits for an entry that never committed](bugs/rolled-back-founder-awaits-uncommitted-entry.md)
 - [A write that needed a row which was damaged on all replicas blocked the log](bugs/row-damaged-on-all-replicas-blocks-log.md)
 - [A resumed node of an abandoned epoch marked the healthy majority as diverged](bugs/running-abandoned-node-stops-majority.md)
 - [57: the leader deleted the staging collections of a running restore](bugs/running-restore-is-abandoned.md)

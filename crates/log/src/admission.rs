@@ -676,11 +676,7 @@ impl RejoinCoordinator<'_> {
                     || self.may_have_unknown_voters()
                     || self.lacks_source()
                     || self.find_emptied_majority().is_some(),
-                // Every entry that a sole voter has flushed is committed.
-                min_log: self
-                    .missing
-                    .committed
-                    .max(self.missing.last_log.filter(|_| self.was_sole_voter)),
+                min_log: self.missing.committed.max(self.find_lost_sole_commit()),
             });
             let voters: BTreeSet<_> = self
                 .newest
@@ -731,6 +727,19 @@ impl RejoinCoordinator<'_> {
         self.newest
             .as_ref()
             .is_some_and(|newest| newest.report.voters.iter().eq([&replica]))
+    }
+
+    /// Returns the last lost entry if this node may have flushed it as the only voter, which commits it.
+    ///
+    /// The disk can be a copy from before the cluster grew. Once every voter set of the newest log has
+    /// another voter, no entry commits without a peer, and neither does a return to one voter.
+    fn find_lost_sole_commit(&self) -> Option<LogPosition> {
+        let own_set = BTreeSet::from([self.context.get_replica()]);
+        let has_grown = self.newest.as_ref().is_some_and(|newest| {
+            let voter_sets = newest.membership.membership().get_joint_config();
+            !voter_sets.is_empty() && !voter_sets.contains(&own_set)
+        });
+        (self.missing.last_log).filter(|_| self.was_sole_voter && !has_grown)
     }
 
     /// Returns whether this replica, at its current URL, is a member or a voter that is leaving.

@@ -43,6 +43,25 @@ async fn interrupt_refill_of_founder() -> Cluster {
 }
 
 #[tokio::test]
+async fn a_rolled_back_founder_does_not_wait_for_an_uncommitted_entry_after_the_growth() {
+    let cluster = Cluster::start_first_alone(2).await;
+    let founder = &cluster.nodes[0];
+    // The founder has stored that it is the only voter.
+    founder.upsert("first").await;
+    let marker_path = founder.config.directory.join("sole-voter");
+    wait_until("the marker", || marker_path.exists()).await;
+    grow_cluster(&cluster, 1).await;
+    founder.block_peers([1]);
+    assert!(founder.try_upsert("uncommitted").await.is_err());
+    founder.stop();
+    founder.roll_back_directory();
+    founder.start();
+    founder.upsert("after").await;
+    cluster.wait_until_converged().await;
+    assert!(founder.has_row("last") && !founder.has_row("uncommitted"));
+}
+
+#[tokio::test]
 async fn a_refilling_founder_does_not_elect_itself() {
     let cluster = interrupt_refill_of_founder().await;
     let founder = &cluster.nodes[0];
