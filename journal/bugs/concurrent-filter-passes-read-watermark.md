@@ -20,3 +20,4 @@ These options were rejected by argument, and not built.
 | Add a condition on the stored version | A concurrent overwrite would fail it too, and the commit of a staged write has no conditions. |
 
 **Tests.** `a_queued_filter_that_matches_only_an_earlier_version_refuses_the_writes_of_its_row` in `crates/log/tests/cluster/preconditions.rs`, and `tests/known_bugs/fixed/concurrent_filter_passes_read_watermark.py`.
+On idle cores, the script found the bug in 019f68bd within 13 rounds in each of three runs, and not in 1,303 rounds with the fix. On overloaded cores it missed the bug.

@@ -41,3 +41,19 @@ The record of version 5 replaces the timestamp of version 4. A forced recovery w
 
 All nodes stop, and start with this release. A replica behind the log then gets a difference, also before the version rises: with a third replica dead, no entry could commit otherwise.
 `version-3-lagging.tar.xz`, written by 6908806, tests both cases. The store still writes the manifest of version 3 until the log records a later version.
+
+## Results
+
+`store_bench --rows 300000 --writes 3000000`, in release builds that alternated on three reserved cores of a busy machine, with four seeds. The difference is within the noise.
+
+| Build | Applying a single-row write, in ns |
+|---|---|
+| 019f68bd | 870, 833, 823, 901 |
+| With one row command | 778, 890, 827, 771 |
+
+`tidegate check faults --upgrade-from` with the release build of 019f68bd, a debug build of this change, every kind of fault, and `--rate 300 --rows 5000`:
+
+| Cluster | Seed | Faults | Writes acknowledged | Reads checked | Violations |
+|---|---|---|---|---|---|
+| 3 replicas | 51 | 104 | 22,072 | 66,490 | 0 |
+| 3 replicas of 2 shards | 52 | 90 | 24,943 | 75,002 | 0 |
