@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use rand::prelude::*;
+use tidegate_core::limits::MAX_K;
 use tidegate_core::preemption::set_scheduler;
 use tidegate_core::{IndexKind, Metric};
 use tidegate_filter::Scope;
@@ -201,5 +202,59 @@ fn scores_under_churn_equal_those_of_an_index_of_the_live_rows() {
         new_fixture.load(&Vec::from_iter(rows));
         let expected = list_scores(&new_fixture);
         assert_eq!([&scores, &list_scores(&fixture)], [&expected; 2]);
+    }
+}
+
+#[test]
+fn a_tenant_gets_the_scores_of_the_collection_by_filter_and_its_own_by_scope() {
+    let create_empty_fixture = || {
+        let mut fixture = Fixture::new(IndexKind::Partitioned, Metric::Cosine);
+        set_text_attributes(&mut fixture, &["body"]);
+        fixture
+    };
+    let is_tenant_row = |number: u64| number % 100 == 7;
+    let scope = Scope::parse(r#"{"tenant":7}"#).unwrap();
+    let text = TextQuery::parse("refund w1 w3 w20", None).unwrap();
+    let query = SearchQuery {
+        text: Some(&text),
+        ..build_query(&[], MAX_K)
+    };
+    let list_hits = |view: &ReadView, query: SearchQuery<'_>| {
+        let hits = view.search(&query).unwrap();
+        Vec::from_iter(hits.map(|hit| (hit.id.parse::<u64>().unwrap(), hit.score)))
+    };
+    let (mut fixture, mut model) = (create_empty_fixture(), Model::new());
+    let rng = &mut StdRng::seed_from_u64(1);
+    for row_count in [1_000, 300, 20, 600, 5] {
+        let numbers = (0..MAX_K as u64).choose_multiple(rng, row_count);
+        let rows = Vec::from_iter(numbers.into_iter().map(|number| {
+            let [first, second] = [(); 2].map(|()| 50_f32.powf(rng.random()) as u32);
+            let tenant = number % 100;
+            let attributes = format!(r#"{{"body":"refund w{first} w{second}","tenant":{tenant}}}"#);
+            model.insert(number, attributes.clone());
+            create_row(number, attributes)
+        }));
+        fixture.write(&rows, &[]);
+        let mut tenant_fixture = create_empty_fixture();
+        let tenant_rows = model.iter().filter(|(number, _)| is_tenant_row(**number));
+        let tenant_rows = tenant_rows.map(|(&number, text)| create_row(number, text.clone()));
+        tenant_fixture.load(&Vec::from_iter(tenant_rows));
+
+        let view = open_text_view(&fixture);
+        let mut filtered_hits = list_hits(&view, query);
+        filtered_hits.retain(|hit| is_tenant_row(hit.0));
+        let scoped_hits = list_hits(&open_text_view(&tenant_fixture), query);
+        // The rows may be in the tail at first, and are in the segments afterwards.
+        for _ in 0..2 {
+            for (query_scope, expected) in [(None, &filtered_hits), (Some(&scope), &scoped_hits)] {
+                let query = SearchQuery {
+                    filter: Some(scope.get_filter()),
+                    scope: query_scope,
+                    ..query
+                };
+                assert_eq!(&list_hits(&view, query), expected);
+            }
+            fixture.wait_until_indexed();
+        }
     }
 }

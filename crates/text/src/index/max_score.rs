@@ -114,10 +114,10 @@ impl<'a> SegmentSearch<'a> {
         // The first terms save the most postings for their share of the threshold.
         let get_cost = |term: &TermState| term.segment_bound as f32 / term.posting_count as f32;
         terms.sort_unstable_by(|left, right| get_cost(left).total_cmp(&get_cost(right)));
-        let mut cursors = Vec::from_iter(lists.iter().map(|(_, list)| Cursor::new(list.postings)));
-        for (cursor, (_, list)) in cursors.iter_mut().zip(lists) {
-            cursor.set_bitmap(list.load_bitmap());
-        }
+        let mut cursors =
+            Vec::from_iter(lists.iter().map(|(_, list)| {
+                Cursor::new(list.postings).with_dense_list(list.load_dense_list())
+            }));
         let mut codes = Vec::from_iter(codes);
         let (mut end, mut window_length) = (0, MIN_WINDOW_LENGTH);
         loop {

@@ -8,6 +8,7 @@
 //! Within a segment, documents have consecutive *ordinals*.
 
 mod bm25;
+mod dense_list;
 mod document;
 mod locations;
 mod max_score;

@@ -4,18 +4,13 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{Pod, Zeroable};
-use tidegate_kernels::prefetch;
+use tidegate_kernels::{prefetch, prefetch_address};
+
+use super::dense_list::DenseList;
 
 pub(super) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 /// The ordinal of a cursor that has passed its last posting.
 pub(super) const END_ORDINAL: u32 = u32::MAX;
-
-/// Returns whether the bitmap `words`, which continues with zeros, has `ordinal`.
-#[inline]
-pub(super) fn has_bit(words: &[u64], ordinal: u32) -> bool {
-    let word = words.get(ordinal as usize / 64);
-    word.is_some_and(|word| word >> (ordinal % 64) & 1 != 0)
-}
 
 /// Like `partition_point`, in time that is logarithmic in the result.
 #[inline]
@@ -108,6 +103,35 @@ impl PostingList<'_> {
         self.blocks.len() * BLOCK_LENGTH + self.remainder.len()
     }
 
+    /// Starts loading the [`Block`] of the posting at `position`.
+    #[inline]
+    pub fn prefetch_block(self, position: usize) {
+        let address = self.blocks.as_ptr().wrapping_add(position / BLOCK_LENGTH);
+        prefetch_address(address.cast(), 1);
+    }
+
+    /// Returns the frequency of the posting at `position`, without decoding its block.
+    #[inline]
+    pub fn read_frequency(self, position: usize) -> u32 {
+        /// [`BitPacker4x`] packs the values in turn into this many interleaved streams of 32-bit words.
+        const LANE_COUNT: usize = 4;
+        let (block_index, index) = (position / BLOCK_LENGTH, position % BLOCK_LENGTH);
+        let Some(block) = self.blocks.get(block_index) else {
+            return self.remainder[index].get_frequency();
+        };
+        let start = block.byte_offset as usize + BLOCK_LENGTH / 8 * usize::from(block.ordinal_bits);
+        let bit_count = usize::from(block.frequency_bits);
+        let (words, _) = self.bytes[start..].as_chunks();
+        let read_word = |bit: usize| {
+            u64::from(u32::from_ne_bytes(
+                words[bit / 32 * LANE_COUNT + index % LANE_COUNT],
+            ))
+        };
+        let first_bit = index / LANE_COUNT * bit_count;
+        let bits = read_word(first_bit) | read_word(first_bit + bit_count - 1) << 32;
+        (bits >> (first_bit % 32)) as u32 & ((1 << bit_count) - 1)
+    }
+
     /// Passes the ordinals of each block to `visit`.
     #[inline]
     pub fn visit_ordinals(self, mut visit: impl FnMut(&[u32])) {
@@ -133,8 +157,8 @@ pub(super) struct Cursor<'a> {
     frequencies: [u32; BLOCK_LENGTH],
     /// The frequencies of the current block and their bit width, until `frequencies` has them.
     packed_frequencies: Option<(&'a [u8], u8)>,
-    /// The ordinals of the list. It spares the seeks for absent ones.
-    bitmap: Option<&'a [u64]>,
+    /// It spares the seeks of [`find_postings`](Self::find_postings).
+    dense_list: Option<&'a DenseList>,
 }
 
 impl<'a> Cursor<'a> {
@@ -149,33 +173,23 @@ impl<'a> Cursor<'a> {
             ordinals: [END_ORDINAL; BLOCK_LENGTH],
             frequencies: [0; BLOCK_LENGTH],
             packed_frequencies: None,
-            bitmap: None,
+            dense_list: None,
         }
     }
 
-    pub fn set_bitmap(&mut self, bitmap: Option<&'a [u64]>) {
-        self.bitmap = bitmap;
+    pub fn with_dense_list(self, dense_list: Option<&'a DenseList>) -> Self {
+        Self { dense_list, ..self }
     }
 
     /// Replaces `output` by the index and the frequency of each of the ascending `targets` that the list
     /// has. Like [`seek`](Self::seek), it only moves forward.
     pub fn find_postings(&mut self, targets: &[u32], output: &mut Vec<(u32, u32)>) {
-        output.clear();
-        let Some(words) = self.bitmap else {
-            return self.visit_members(targets, |index, cursor| {
-                output.push((index as u32, cursor.get_frequency()));
-            });
-        };
-        // Without branches, the cache misses of these tests overlap.
-        let (mut members, mut count) = (vec![0; targets.len()], 0);
-        output.resize(targets.len(), (0, 0));
-        for (index, &target) in (0..).zip(targets) {
-            (members[count], output[count].0) = (target, index);
-            count += usize::from(has_bit(words, target));
+        if let Some(dense_list) = self.dense_list {
+            return dense_list.find_postings(self.list, targets, output);
         }
-        output.truncate(count);
-        self.visit_members(&members[..count], |index, cursor| {
-            output[index].1 = cursor.get_frequency()
+        output.clear();
+        self.visit_members(targets, |index, cursor| {
+            output.push((index as u32, cursor.get_frequency()));
         });
     }
 
@@ -379,5 +393,33 @@ impl<'a> Cursor<'a> {
         self.next_block += 1;
         self.position = 0;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_frequency_follows_the_layout_of_the_packer() {
+        for bit_count in 1..=u8::BITS {
+            let get_frequency = |index: usize| 1 + (37 * index as u32) % ((1 << bit_count) - 1);
+            let postings =
+                std::array::from_fn(|index| Posting::new(3 * index as u32, get_frequency(index)));
+            let mut bytes = Vec::new();
+            let list = PostingList {
+                blocks: &[Block::encode(&postings, None, 1.0, &mut bytes)],
+                bytes: &bytes,
+                remainder: &[],
+                max_impact: 1.0,
+            };
+            for index in 0..BLOCK_LENGTH {
+                assert_eq!(
+                    list.read_frequency(index),
+                    get_frequency(index),
+                    "{bit_count} bits"
+                );
+            }
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
-use super::postings::has_bit;
+use super::dense_list::has_bit;
 
 /// A new checkpoint is due after one removal for this many documents, so it copies 512 bytes for each.
 const DOCUMENTS_PER_LOGGED_REMOVAL: usize = 4_096;

@@ -4,7 +4,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::Segment;
-use super::postings::{Cursor, PostingList, has_bit};
+use super::dense_list::{DenseList, has_bit};
+use super::postings::{Cursor, PostingList};
 use super::removals::Checkpoint;
 
 /// A list with this many blocks has a [`ListCache`]. A shorter one is decoded in about 2 µs.
@@ -22,8 +23,7 @@ pub(super) struct ListCache {
     /// The `removal_count` of a [`Checkpoint`] in the high half, and in the low half the number of the
     /// list's documents in that checkpoint.
     removed_count: AtomicU64,
-    /// The documents of a dense list, which a search can test without decoding a block.
-    bitmap: OnceLock<Box<[u64]>>,
+    dense_list: OnceLock<Box<DenseList>>,
 }
 
 /// The postings of one query term in one segment.
@@ -35,25 +35,24 @@ pub(super) struct TermList<'a> {
 }
 
 impl<'a> TermList<'a> {
-    /// Returns the bitmap of a dense list.
-    pub fn load_bitmap(self) -> Option<&'a [u64]> {
+    /// Returns `None` unless the list is dense.
+    pub fn load_dense_list(self) -> Option<&'a DenseList> {
         let document_count = self.segment.get_document_count();
         let is_dense = self.postings.len() * DENSE_LIST_RATIO >= document_count;
-        let cell = &self.cache.filter(|_| is_dense)?.bitmap;
+        let cell = &self.cache.filter(|_| is_dense)?.dense_list;
         // `get_or_init` would make a search wait for one with a lower priority.
         if cell.get().is_none() {
-            let mut words = vec![0_u64; document_count.div_ceil(64)];
-            self.postings.visit_ordinals(|ordinals| {
-                for &ordinal in ordinals {
-                    words[ordinal as usize / 64] |= 1 << (ordinal % 64);
-                }
-            });
-            let byte_count = size_of_val(&*words);
-            if cell.set(words.into()).is_ok() {
+            let dense_list = Box::new(DenseList::new(self.postings, document_count));
+            let byte_count = dense_list.get_memory_bytes();
+            if cell.set(dense_list).is_ok() {
                 (self.segment.bitmap_bytes).fetch_add(byte_count, Ordering::Relaxed);
             }
         }
-        cell.get().map(|words| &**words)
+        cell.get().map(Box::as_ref)
+    }
+
+    fn load_bitmap(self) -> Option<&'a [u64]> {
+        Some(&self.load_dense_list()?.words)
     }
 
     /// Returns how many of `ordinals` the list has. They must ascend, unless the list is dense.
