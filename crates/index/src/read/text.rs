@@ -22,9 +22,9 @@ use crate::text::ManagedTextIndex;
 const MAX_INTERACTIVE_POSTINGS: usize = 100_000;
 const MAX_INTERACTIVE_TERMS: usize = 32;
 /// Seeking a row's postings costs about as much as a search among this many postings.
-const POSTINGS_PER_SOUGHT_ROW: usize = 32;
+const POSTINGS_PER_SOUGHT_ROW: usize = 16;
 /// A filter drives the seeks only if it passes less than one in this many rows.
-const MIN_SEEK_ROW_RATIO: usize = 8;
+const MIN_SEEK_ROW_RATIO: usize = 24;
 /// Excluding an expired row from the statistics costs about as much as visiting this many postings.
 const POSTINGS_PER_EXPIRED_ROW: usize = 25;
 /// Testing a row's attributes costs about as much as setting this many bits.
