@@ -18,6 +18,9 @@ use crate::slot_set::SlotSet;
 
 /// Fewer candidates are counted on the calling thread, and are not worth a column.
 pub(super) const MIN_PARALLEL_COUNT: usize = 4_096;
+/// Fewer candidates of a scope are listed on the calling thread. The bulk threads are rate-limited and
+/// visit every slot, so a tenant's searches would queue for them and cost more as other tenants grow.
+const MIN_PARALLEL_SCOPE_COUNT: usize = 65_536;
 /// How many slots ahead the timestamps are prefetched.
 const PREFETCH_DISTANCE: usize = 32;
 /// The estimated time for which a count tests matching rows before it trusts the columns.
@@ -34,14 +37,21 @@ impl ReadView {
             return Ok(row_count);
         }
         let add_matches = |count: &mut usize, slots: Vec<Slot>| *count += slots.len();
-        let counts = self.visit_matches(filter, TEST_BUDGET_NANOSECONDS, add_matches)?;
+        let counts = self.visit_matches(
+            filter,
+            TEST_BUDGET_NANOSECONDS,
+            MIN_PARALLEL_COUNT,
+            add_matches,
+        )?;
         Ok(counts.iter().sum())
     }
 
     /// Returns the slots of the rows that pass `filter`, in no particular order. Every text search with
     /// a scope needs them, so it trusts the columns.
     pub(super) fn list_matches(&self, filter: &Filter) -> Result<Vec<Slot>> {
-        Ok(self.visit_matches(Some(filter), 0, Vec::extend)?.concat())
+        Ok(self
+            .visit_matches(Some(filter), 0, MIN_PARALLEL_SCOPE_COUNT, Vec::extend)?
+            .concat())
     }
 
     /// Passes the slots of the rows that pass `filter` to `visit`, with the state of one thread, and
@@ -51,6 +61,7 @@ impl ReadView {
         &self,
         filter: Option<&Filter>,
         budget_nanoseconds: usize,
+        min_parallel_count: usize,
         visit: impl Fn(&mut S, Vec<Slot>) + Sync,
     ) -> Result<Vec<S>> {
         let table = self.get_table()?;
@@ -79,7 +90,7 @@ impl ReadView {
             }
         }
         let slot_count = table.get_slot_count() as usize;
-        if max_count < MIN_PARALLEL_COUNT {
+        if max_count < min_parallel_count {
             let (slots, mut state) = (count.list_candidates(0..slot_count as u32), S::default());
             visit_chunks(slots.len(), filter, |chunk| {
                 visit(&mut state, count.select_matches(slots[chunk].to_vec()));
