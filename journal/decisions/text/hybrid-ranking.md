@@ -35,7 +35,7 @@ The server was then measured with `--seed 2`, which draws other queries from the
 11.7% for related items, and 72.9% against 67.3% for docstrings. Both plain tasks share words between query and row. Paraphrases without
 shared words were not measured, and there the text's hits can displace up to about half of the vector's.
 
-A search by `text` alone stays plain BM25, so that its score is the standard one.
+A search by `text` alone has no such factor, so that its score for plain words is the standard one.
 
 ## Queries whose matches are only common words
 
@@ -58,3 +58,20 @@ The server then gave 15.4% and 66.1% on the same corpora, and at least 99.3% for
 An independent tester (a model) drew 20,647 changelog chunks with a new seed, embedded them with the ONNX form of all-MiniLM-L6-v2, and ran `quality.py` at default settings.
 Hybrid searches had the row in their top 10 for 100% of 300 bug numbers, 300 CVE ids and 300 constants, and for 100%, 100% and 99.3% of those in a sentence.
 For 1,500 queries without a code they had 16.1%, against 11.5% for vectors alone.
+
+## Whole codes
+
+A user trial then found 21 of 300 CVE ids outside the top 10 of a search by `text` alone. `CVE-2025-0167` has five terms, and short rows with three of them beat a long row with all five.
+
+| Option | Verdict |
+|---|---|
+| The factor of 4 for rare codes, also without a vector | A row of 20 times the mean length still loses, and the factor would change the score of plain words such as `w123`. |
+| A bonus for the code's rarest pair | `2024-01-15` would get the bonus of `2025-01-15`. |
+| A bonus for each pair | The common pair `cve-2025` would outweigh the other words of a sentence. |
+| **A row with all terms of a code gets the sum of their weights** | Chosen. No row can get as much from the parts, whatever its length. |
+
+The first three were judged by arithmetic, and not built. The rarest pair carries the bonus, so that MaxScore's bounds hold, and the final candidates lose it if they lack another pair.
+
+On 20,553 changelog chunks (`--seed 3`), a search by text alone went from 99.3–99.7% to 100% for CVE ids and constants, alone or in a sentence. Related items stayed at 16.4%.
+The price is paid by long queries with incidental codes: 1,500 chunks with a code found another chunk of their entry for 40.3% instead of 41.3%. A bug number is one word and gets no bonus, so it stays at 29% in a sentence.
+Hybrid searches get the bonus too, and [the weight of 0.7](../../bugs/excluded-code-displaces-hybrid-hits.md) now needs the code in the best text hit. Their shares were not measured again.
