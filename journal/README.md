@@ -162,6 +162,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [Own postings instead of tantivy](decisions/text/engine.md)
 - [Hybrid ranking](decisions/text/hybrid-ranking.md)
+- [Cached statistics, and seeks that a filter drives](decisions/text/statistics-and-filters.md)
 - [The tokenizer](decisions/text/tokenizer.md)
 
 ## Verification

@@ -39,6 +39,8 @@ quarter of the documents are removed ones.
 - There is no index file. A build of 1M notes took 1.0 s on 8 cores, and a purge has nothing to rewrite. At 200M rows this needs a file.
 - Log nodes rank by text in a sharded cluster. Vector placement cannot prune a text search, so shards would all be asked, and would need shared statistics.
 
+Statistics and filters [came later](statistics-and-filters.md).
+
 ## Gains and misses
 
 | Change | Effect |
