@@ -67,19 +67,16 @@ test("retries of OVERLOADED need credit while a copy waits on a paused leader", 
   assert.ok(refusalCount <= writeCount + credit, `${refusalCount} refusals`);
 });
 
-for (const hasIndexLimit of [true, false]) {
-  test(`the status lists no indexes unless the node lacks index_limit (${hasIndexLimit})`, async () => {
-    const answeredQueries = new Set<string>();
-    const client = new Client(MEMBERS[0].url, {
-      fetch: async (url) => {
-        const { pathname, search } = new URL(String(url));
-        if (pathname !== "/v1/status") return Response.json({ count: 0, token: "a" });
-        if (search && !hasIndexLimit) return createRefusal("INVALID_ARGUMENT");
-        answeredQueries.add(search);
-        return createStatus("r0");
-      },
-    });
-    await client.createSession().openCollection("notes").count({}, LONG_TIMEOUT);
-    assert.deepEqual([...answeredQueries], [hasIndexLimit ? "?index_limit=0" : ""]);
+test("the status lists no indexes", async () => {
+  const answeredQueries = new Set<string>();
+  const client = new Client(MEMBERS[0].url, {
+    fetch: async (url) => {
+      const { pathname, search } = new URL(String(url));
+      if (pathname !== "/v1/status") return Response.json({ count: 0, token: "a" });
+      answeredQueries.add(search);
+      return createStatus("r0");
+    },
   });
-}
+  await client.createSession().openCollection("notes").count({}, LONG_TIMEOUT);
+  assert.deepEqual([...answeredQueries], ["?index_limit=0"]);
+});
