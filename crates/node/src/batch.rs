@@ -1,14 +1,13 @@
 //! Executes the requests of one frame that have the same operation.
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
-use smallvec::{SmallVec, smallvec};
+use futures::future::BoxFuture;
+use smallvec::SmallVec;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
 use tidegate_proto::{ScoreRowsRequest, SearchRequest, ShardSearchRequest, response};
 use tidegate_scheduler::record_interactive_requests;
 
-use crate::executor::Arrival;
 use crate::reads::start_searches;
 use crate::{Node, ResponseCharge};
 
@@ -110,26 +109,18 @@ impl Node {
 
     /// Starts `requests`, which are at least one of a `kind` that [`Self::can_batch`] has accepted.
     pub fn start_batch(&self, kind: BatchKind, requests: Vec<EncodedRequest>) -> BatchFutures {
-        let executor = self.get_executor();
-        smallvec![match kind {
+        match kind {
             BatchKind::Write => {
                 let node = self.get_log_node().expect("only a log node batches writes");
                 let is_short = |request: &&EncodedRequest| {
                     request.get_body().len() <= MAX_INTERACTIVE_WRITE_BYTES
                 };
                 record_interactive_requests(requests.iter().filter(is_short).count());
-                return node.start_writes(&requests);
-            }
-            BatchKind::Search if executor.should_refuse_read(Arrival::Framed) => {
-                let mut output = BatchOutput::default();
-                for request in requests {
-                    output.push_error(request.id, executor.shed_read());
-                }
-                ready(output).boxed()
+                node.start_writes(&requests)
             }
             BatchKind::Search => start_searches::<SearchRequest>(self, requests),
             BatchKind::ShardSearch => start_searches::<ShardSearchRequest>(self, requests),
             BatchKind::ScoreRows => start_searches::<ScoreRowsRequest>(self, requests),
-        }]
+        }
     }
 }

@@ -12,9 +12,9 @@ use tidegate_proto::{
 };
 
 use crate::counters::Limiter;
-use crate::executor::{Arrival, Executor};
+use crate::executor::{Arrival, Executor, Flow};
 use crate::reads::{FramedSearch, Read, answer_search, execute_read};
-use crate::{IndexNode, LogNode, NodeMetrics};
+use crate::{IndexNode, LogNode, NodeMetrics, ResponseAccount};
 
 /// A running node. Its methods may be called from any tokio runtime.
 #[derive(Clone)]
@@ -81,9 +81,11 @@ impl Node {
     }
 
     /// Returns `OVERLOADED`, and counts a shed read, if the node has no time for a single search.
-    pub fn check_read_capacity(&self) -> Result<()> {
+    /// If its `collection` is known, that includes a search beyond the share of the caller's key in it.
+    pub fn check_read_capacity(&self, collection: Option<&str>) -> Result<()> {
         let executor = self.get_executor();
-        if executor.should_refuse_read(Arrival::Single) {
+        let flow = collection.map(|name| Flow::new(ResponseAccount::get_current(), name));
+        if executor.should_refuse_read(flow, Arrival::Single) {
             return Err(executor.shed_read());
         }
         Ok(())

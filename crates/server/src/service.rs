@@ -52,14 +52,20 @@ impl Service {
     }
 
     /// Refuses a search before any work is spent on it, if the node is overloaded.
-    pub(crate) fn check_capacity(&self, kind: OperationKind) -> Result<()> {
+    pub(crate) fn check_capacity(
+        &self,
+        kind: OperationKind,
+        collection: Option<&str>,
+    ) -> Result<()> {
         if !matches!(kind, OperationKind::Search | OperationKind::BatchSearch) {
             return Ok(());
         }
-        self.node.check_read_capacity().inspect_err(|error| {
-            self.metrics
-                .record_batch(kind, 1, &[error.code], Duration::ZERO)
-        })
+        self.node
+            .check_read_capacity(collection)
+            .inspect_err(|error| {
+                self.metrics
+                    .record_batch(kind, 1, &[error.code], Duration::ZERO)
+            })
     }
 
     /// Authorizes, runs and measures one request.
@@ -103,7 +109,6 @@ impl Service {
         decode: impl FnOnce(&[u8]) -> Result<E> + Send + 'static,
         encode: impl FnOnce(E::Response, Option<&mut ResponseCharge>) -> Result<Bytes> + Send + 'static,
     ) -> Result<Bytes> {
-        self.check_capacity(E::KIND)?;
         let (service, request_bytes) = (
             payload.is_large().then(|| self.clone()),
             payload.as_slice().len(),

@@ -32,9 +32,9 @@ use crate::grouping::Grouping;
 const MAX_INTERACTIVE_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_INTERACTIVE_SEARCH_SIZE: f32 = 32_768.0;
-/// A search of a cold table has a thread to itself, so it delays no socket. The bulk threads are
-/// too few to wait for the disk, and the ordinary searches of a large table must not need them.
-const MAX_COLD_SEARCH_SIZE: f32 = 8.0 * MAX_INTERACTIVE_SEARCH_SIZE;
+/// The same for a search of a cold table, or for at most 10 hits. Such ordinary searches of a large
+/// table run on workers, which delay no socket, and must not need the paced bulk threads.
+const MAX_ORDINARY_SEARCH_SIZE: f32 = 8.0 * MAX_INTERACTIVE_SEARCH_SIZE;
 const MAX_INTERACTIVE_FILTER_OPERANDS: usize = 32;
 /// Tokenizing this many rows of typical text is as cheap.
 const MAX_INTERACTIVE_TOKENIZED_ROWS: usize = 400;
@@ -234,8 +234,8 @@ impl ReadView {
             return false;
         }
         let vectors = self.create_planner(query, table).vectors;
-        let max_size = match table.is_cold() {
-            true => MAX_COLD_SEARCH_SIZE,
+        let max_size = match table.is_cold() || query.k <= MIN_SAMPLED_K {
+            true => MAX_ORDINARY_SEARCH_SIZE,
             false => MAX_INTERACTIVE_SEARCH_SIZE,
         };
         let is_interactive_search = vectors.as_ref().is_some_and(|(_, rule)| {

@@ -1,10 +1,13 @@
 //! The unit of work of the executor: reads that arrived together.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
-use super::ViewCache;
+use super::{Flow, ViewCache};
+
+/// A worker delays no socket, so a read has this long on it before its time slice starts.
+const WORKER_EXTRA_TIME: Duration = Duration::from_millis(10);
 
 /// Reads that are queued as one. A job sends its output when it is dropped, and sheds the reads that
 /// remain then.
@@ -16,27 +19,62 @@ pub(crate) trait Job: Send {
     fn execute_next(&mut self, context: &mut BatchContext);
 }
 
+/// A job that waits for a thread.
+pub(super) struct QueuedJob {
+    pub job: Box<dyn Job>,
+    pub flow: Flow,
+    pub arrived_at: Instant,
+}
+
+impl QueuedJob {
+    pub(super) fn new(flow: Flow, job: Box<dyn Job>) -> Self {
+        Self {
+            job,
+            flow,
+            arrived_at: Instant::now(),
+        }
+    }
+}
+
+/// The kinds of thread that run jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ThreadKind {
+    /// It also serves sockets.
+    Io,
+    /// It only runs reads, and never waits for the disk.
+    Worker,
+    /// It only runs reads, and may wait for the disk.
+    DiskWorker,
+}
+
 /// What the reads of one batch share. A batch is the jobs that a thread runs without a pause.
 pub(crate) struct BatchContext {
     /// When the current read started.
     pub(crate) now: Instant,
     /// Whether the current job has waited too long in a standing queue.
     pub(crate) should_shed: bool,
-    /// Whether the thread may wait for the disk.
-    pub(crate) may_wait_for_disk: bool,
+    pub(crate) thread_kind: ThreadKind,
     /// The reads that have ended within their time slice.
     pub(crate) answered_count: usize,
     pub(crate) views: ViewCache,
 }
 
 impl BatchContext {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(thread_kind: ThreadKind, now: Instant) -> Self {
         Self {
             now,
             should_shed: false,
-            may_wait_for_disk: false,
+            thread_kind,
             answered_count: 0,
             views: ViewCache::default(),
+        }
+    }
+
+    /// Returns when the time slice of the current read starts.
+    pub(crate) fn get_slice_start(&self) -> Instant {
+        match self.thread_kind {
+            ThreadKind::Io => self.now,
+            ThreadKind::Worker | ThreadKind::DiskWorker => self.now + WORKER_EXTRA_TIME,
         }
     }
 }

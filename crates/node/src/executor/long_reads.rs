@@ -1,7 +1,7 @@
 //! Shares the CPU among the reads that outlast their first time slice.
 //!
-//! Each keeps its thread, and its pool starts another worker. Collections then take turns, so the
-//! long reads of one collection delay those of another by one slice at a time. See
+//! Each keeps its thread, and its pool starts another worker. Flows then take turns, so the
+//! long reads of one flow delay those of another by one slice at a time. See
 //! `journal/decisions/serving/read-isolation.md`.
 
 use std::sync::Arc;
@@ -10,11 +10,13 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::Flow;
+
 /// Further long reads stay on their pool's workers, and new reads queue behind them.
 const MAX_THREAD_COUNT: usize = 512;
-/// Collections are hashed into this many groups.
+/// Flows are hashed into this many groups.
 const GROUP_COUNT: usize = 251;
-/// A read runs for this long before the next one of its collection. Reads that took turns more
+/// A read runs for this long before the next one of its flow. Reads that took turns more
 /// often would all miss their deadlines under overload.
 const GROUP_TIME_SLICE: Duration = Duration::from_millis(50);
 
@@ -52,20 +54,18 @@ impl LongReads {
         }
     }
 
-    /// Calls `replace_worker`, and waits for the first turn of a read of the collection with
-    /// `collection_hash`. Returns `None` if there can be no further thread.
+    /// Calls `replace_worker`, and waits for the first turn of a read of `flow`.
+    /// Returns `None` if there can be no further thread.
     pub(super) fn enter(
         &self,
-        collection_hash: u64,
+        flow: Flow,
         replace_worker: impl FnOnce() -> std::io::Result<()>,
     ) -> Option<LongRead> {
         let thread = Arc::clone(&self.threads).try_acquire_owned().ok()?;
         replace_worker().ok()?;
         Some(LongRead {
             _thread: thread,
-            group: acquire_permit(Arc::clone(
-                &self.groups[collection_hash as usize % GROUP_COUNT],
-            )),
+            group: acquire_permit(Arc::clone(&self.groups[flow.0 as usize % GROUP_COUNT])),
             core: acquire_permit(Arc::clone(&self.cores)),
             group_slice_end: Instant::now() + GROUP_TIME_SLICE,
         })

@@ -1,14 +1,19 @@
 //! Chooses the thread on which an admitted read runs, and sheds reads under overload.
 //!
-//! An interactive read joins the [`queue`] of the thread that received it, which runs its reads in batches.
-//! That queue sheds by the rule in [`codel`], and while it does, new searches are refused before any
-//! work is spent on them. A read that needs uncached rows moves to the [`disk_pool`].
+//! The reads of one API key in one collection are a [`Flow`], whose mean CPU time is measured. Those of a
+//! cheap flow join the [`queue`] of the thread that received them, which runs them in batches. The others
+//! go to the [`workers`], as do the backlog of a thread that is behind and reads that need uncached rows.
+//!
+//! Each [`pool`] of workers divides its time evenly among the flows, in a [`fair_queue`]. Queues of
+//! interactive reads shed by the rule in [`codel`]. While one does, the new searches of its thread or flow are
+//! refused before any work is spent on them.
 //!
 //! No read keeps a thread from the others for much more than a time slice: an interactive one then starts
 //! again as a bulk one, and a bulk one joins the [`long_reads`], which the scheduler paces.
 
 mod codel;
-mod disk_pool;
+mod fair_queue;
+mod flow;
 mod job;
 mod long_reads;
 mod pool;
@@ -16,23 +21,26 @@ mod preemption;
 mod queue;
 mod throttle;
 mod view_cache;
+mod workers;
 
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use thread_local::ThreadLocal;
 use tidegate_core::{Error, Result};
-use tidegate_scheduler::WorkClass::{Bulk, Interactive};
+use tidegate_scheduler::WorkClass::Bulk;
 use tidegate_scheduler::{is_cpu_saturated, record_interactive_requests, yield_cpu};
 use tokio::sync::oneshot;
+use tokio::time::timeout_at;
 
 pub(crate) use self::codel::Arrival;
-use self::disk_pool::DiskPool;
-use self::job::SingleRead;
-pub(crate) use self::job::{BatchContext, Job};
+use self::fair_queue::{Demand, FairQueue};
+pub(crate) use self::flow::Flow;
+pub(crate) use self::job::{BatchContext, Job, ThreadKind};
+use self::job::{QueuedJob, SingleRead};
 use self::long_reads::LongReads;
 use self::pool::Pool;
 use self::preemption::{BulkRead, run_preemptibly};
@@ -40,9 +48,11 @@ pub(crate) use self::preemption::{end_interactive_time_slice, run_for_time_slice
 use self::queue::JobQueue;
 pub(crate) use self::throttle::Throttle;
 pub(crate) use self::view_cache::{ViewCache, ViewOrigin};
+use self::workers::Workers;
 use crate::counters::Counter;
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
+const INTERACTIVE_QUEUE_CAPACITY: usize = 8192;
 const BULK_QUEUE_CAPACITY: usize = 1024;
 const BATCH_SUBQUERY_QUEUE_CAPACITY: usize = 8192;
 /// A read may queue and run for this long even if it has used up its timeout in the gate.
@@ -51,6 +61,11 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_BATCH_SUBQUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A batch of interactive reads ends after this time, so that responses leave and writes are read.
 const TIME_SLICE: Duration = Duration::from_millis(2);
+/// A queue is behind once its next job has waited this long.
+const MAX_LOCAL_DELAY: Duration = Duration::from_millis(5);
+/// A flow whose mean read takes longer runs on the workers. Waking one adds less than a tenth to that,
+/// and on an I/O thread such reads would delay writes and often outlast their time slice.
+const MAX_LOCAL_READ_COST: Duration = Duration::from_micros(250);
 
 /// Why a read has no output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,8 +83,6 @@ pub(crate) struct ReadSchedule {
     pub(crate) deadline: Instant,
     /// Whether it is also cancelled if it is running then.
     pub(crate) is_deadline_strict: bool,
-    /// Identifies the collection, whose long reads share one turn.
-    pub(crate) collection_hash: u64,
     pub(crate) request_bytes: usize,
     /// Whether it is a subquery of a large batch.
     pub(crate) is_batch_subquery: bool,
@@ -82,8 +95,7 @@ pub(crate) struct Executor {
     /// The smoothed rate of admitted reads.
     pub(crate) reads_per_second: AtomicU32,
     queues: ThreadLocal<Arc<JobQueue>>,
-    interactive_pool: Pool,
-    disk_pool: DiskPool,
+    workers: Arc<Workers>,
     /// Separate, so that exact scans do not delay interactive searches.
     bulk_pool: Pool,
     /// The subqueries of a large batch are too short to become long reads, and too many for the
@@ -95,54 +107,64 @@ pub(crate) struct Executor {
 impl Executor {
     /// Starts `thread_count` workers for each class of read.
     pub(crate) fn start(node_id: String, thread_count: usize) -> io::Result<Self> {
+        let start_bulk_pool = |thread_name, capacity| {
+            let tasks = FairQueue::new(capacity, || true);
+            Pool::start(thread_name, Bulk, thread_count, 0, tasks)
+        };
         Ok(Self {
             node_id,
             shed_reads: Counter::default(),
             reads_per_second: AtomicU32::new(0),
             queues: ThreadLocal::new(),
-            disk_pool: DiskPool::new(thread_count),
-            // It holds at most one task for each queue.
-            interactive_pool: Pool::start("read", Interactive, thread_count, usize::MAX)?,
-            bulk_pool: Pool::start("read-expensive", Bulk, thread_count, BULK_QUEUE_CAPACITY)?,
-            batch_subquery_pool: Pool::start(
-                "read-bulk",
-                Bulk,
-                thread_count,
-                BATCH_SUBQUERY_QUEUE_CAPACITY,
-            )?,
+            workers: Arc::new(Workers::start(thread_count)?),
+            bulk_pool: start_bulk_pool("read-expensive", BULK_QUEUE_CAPACITY)?,
+            batch_subquery_pool: start_bulk_pool("read-bulk", BATCH_SUBQUERY_QUEUE_CAPACITY)?,
             long_reads: Arc::new(LongReads::new(thread_count)),
         })
     }
 
-    /// Adds `job` to the next batch of the calling thread.
-    pub(crate) fn push_job(&self, job: Box<dyn Job>) {
-        let create_queue = || JobQueue::new(self.interactive_pool.0.clone(), is_cpu_saturated);
+    /// Returns how many reads of `flow` a job should have at most. Those of one job run in sequence.
+    pub(crate) fn get_max_job_length(&self, flow: Flow) -> usize {
+        let cost = self.workers.costs.estimate_cost(flow);
+        (2 * TIME_SLICE).div_duration_f32(cost).ceil() as usize
+    }
+
+    /// Adds `job` to the next batch of the calling thread if `flow` is cheap, or else queues it for a worker.
+    pub(crate) fn push_job(&self, flow: Flow, job: Box<dyn Job>) {
+        let job = QueuedJob::new(flow, job);
+        if self.workers.costs.estimate_cost(flow) > MAX_LOCAL_READ_COST {
+            return self.workers.push_job(job);
+        }
+        let create_queue = || JobQueue::new(Arc::clone(&self.workers), is_cpu_saturated);
         self.queues.get_or(create_queue).start_job(job);
     }
 
     /// Queues `read` as a job, and returns the future of its output. Dropping that cancels it.
     pub(crate) fn run_interactive<T: Send + 'static>(
         &self,
+        flow: Flow,
         read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
         let (job, receiver) = SingleRead::new(read);
-        self.push_job(job);
+        self.push_job(flow, job);
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 
     /// Does the same on a thread that may wait for the disk.
     pub(crate) fn run_on_disk_thread<T: Send + 'static>(
         &self,
+        flow: Flow,
         read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
         let (job, receiver) = SingleRead::new(read);
-        self.disk_pool.push_job(job);
+        self.workers.push_disk_job(QueuedJob::new(flow, job));
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 
     /// Does the same for a read that may take many time slices.
     pub(crate) fn run_bulk<T: Send + 'static>(
         &self,
+        flow: Flow,
         mut schedule: ReadSchedule,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
@@ -154,30 +176,46 @@ impl Executor {
             true => MIN_BATCH_SUBQUERY_TIMEOUT,
             false => MIN_TIMEOUT,
         };
-        schedule.deadline = schedule.deadline.max(Instant::now() + min_timeout);
-        let caller = Arc::new(());
+        let arrived_at = Instant::now();
+        schedule.deadline = schedule.deadline.max(arrived_at + min_timeout);
+        // Set by the worker that starts the read, or by the caller if the deadline comes first.
+        let is_claimed = Arc::new(AtomicBool::new(false));
         let bulk = BulkRead {
+            flow,
             schedule,
             pool: pool.clone(),
             long_reads: Arc::clone(&self.long_reads),
-            caller: Arc::downgrade(&caller),
+            caller: Arc::downgrade(&is_claimed),
         };
-        let (sender, receiver) = oneshot::channel();
-        pool.push_task(Box::new(move || {
+        let (sender, mut receiver) = oneshot::channel();
+        let task = move |_| {
             let now = Instant::now();
-            if sender.is_closed() || now > schedule.deadline {
+            if now > schedule.deadline || !bulk.caller.upgrade().is_some_and(claim_read) {
                 return ControlFlow::Continue(());
             }
-            let (output, flow) = run_preemptibly(now, Some(bulk), read);
+            let (output, next_step) = run_preemptibly(now, Some(bulk), read);
             let _ = sender.send(output);
-            if schedule.is_batch_subquery || flow.is_break() {
+            if schedule.is_batch_subquery || next_step.is_break() {
                 yield_cpu();
             }
-            flow
-        }));
+            next_step
+        };
+        let demand = Demand {
+            flow,
+            read_count: 1,
+            // After that, a read leaves the pool.
+            cost: TIME_SLICE,
+            arrived_at,
+        };
+        pool.push_task(Box::new(task), demand);
         async move {
-            let _caller = caller;
-            let output = receiver.await.unwrap_or(Err(Shed::Overloaded));
+            let output = match timeout_at(schedule.deadline.into(), &mut receiver).await {
+                Ok(output) => output,
+                Err(_) if claim_read(Arc::clone(&is_claimed)) => Ok(Err(Shed::Overloaded)),
+                Err(_) if schedule.is_deadline_strict => Ok(Err(Shed::TimedOut)),
+                Err(_) => receiver.await,
+            };
+            let output = output.unwrap_or(Err(Shed::Overloaded));
             output.map_err(|cause| match cause {
                 Shed::Overloaded => self.shed_read(),
                 Shed::TimedOut => Error {
@@ -209,28 +247,28 @@ impl Executor {
             .iter()
             .map(|queue| queue.count_delayed_reads(now));
         counts.sum::<usize>()
-            + self.bulk_pool.0.get_queue_length()
-            + self.disk_pool.get_queue_length()
+            + self.bulk_pool.0.count_delayed_reads(now, Duration::ZERO)
+            + self.workers.count_delayed_reads(now)
     }
 
-    /// Returns whether to shed a new search at once, because the calling thread or the workers are
-    /// overloaded.
-    pub(crate) fn should_refuse_read(&self, arrival: Arrival) -> bool {
-        let now = Instant::now();
-        self.queues
-            .get()
-            .is_some_and(|queue| queue.should_refuse(now, arrival))
-            || self
-                .queues
-                .iter()
-                .any(|queue| queue.are_workers_overloaded(now))
+    /// Returns whether to shed a new search at once, because the calling thread is overloaded, or the
+    /// workers are by its `flow`, if that is known.
+    pub(crate) fn should_refuse_read(&self, flow: Option<Flow>, arrival: Arrival) -> bool {
+        let queue = self.queues.get();
+        queue.is_some_and(|queue| queue.should_refuse(Instant::now(), arrival))
+            || flow.is_some_and(|flow| self.workers.should_refuse(flow, arrival))
     }
 
     /// Returns whether interactive reads are being shed.
     pub(crate) fn is_overloaded(&self) -> bool {
         let now = Instant::now();
-        self.queues.iter().any(|queue| queue.is_shedding(now))
+        self.queues.iter().any(|queue| queue.is_shedding(now)) || self.workers.is_shedding(now)
     }
+}
+
+/// Returns whether the call is the first for this read.
+fn claim_read(is_claimed: Arc<AtomicBool>) -> bool {
+    !is_claimed.swap(true, Ordering::Relaxed)
 }
 
 #[cfg(test)]

@@ -1,26 +1,39 @@
-//! A pool of worker threads behind one bounded queue.
+//! A pool of worker threads behind one [`FairQueue`].
+//!
+//! A worker sleeps only while the queue is empty, and each new task wakes one. That is the worker that
+//! ran last, because its memory is still in the CPU's caches.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Mutex, MutexGuard};
 use tidegate_scheduler::WorkClass;
 
-/// Work for a pool. It returns `Break` if another worker has replaced its own.
-pub(super) type Task = Box<dyn FnOnce() -> ControlFlow<()> + Send>;
+use super::fair_queue::{Demand, FairQueue};
+use super::{Arrival, Flow};
+
+/// Work for a pool, which is told whether it has waited too long in a standing queue. It returns
+/// `Break` if another worker has replaced its own. Dropping it sheds its reads.
+pub(super) type Task = Box<dyn FnOnce(bool) -> ControlFlow<()> + Send>;
+
+struct State {
+    tasks: FairQueue<Task>,
+    idle_workers: Vec<Thread>,
+    /// The workers that have not been started, because no task has needed them.
+    spare_worker_count: usize,
+    is_closed: bool,
+}
 
 struct Shared {
     thread_name: &'static str,
     class: WorkClass,
-    capacity: usize,
-    /// `None` once the pool is closed.
-    tasks: Mutex<Option<VecDeque<Task>>>,
-    task_available: Condvar,
+    state: Mutex<State>,
 }
 
-/// Runs tasks in arrival order. The workers exit when the pool is dropped.
+/// Runs tasks. The workers exit when it is dropped.
 pub(super) struct Pool(pub(super) PoolHandle);
 
 /// Submits tasks to a [`Pool`].
@@ -28,21 +41,25 @@ pub(super) struct Pool(pub(super) PoolHandle);
 pub(super) struct PoolHandle(Arc<Shared>);
 
 impl Pool {
-    /// Starts `thread_count` workers. Tasks beyond `capacity` are dropped.
+    /// Starts `worker_count` workers for `tasks`, and up to `spare_worker_count` more on demand.
     pub(super) fn start(
         thread_name: &'static str,
         class: WorkClass,
-        thread_count: usize,
-        capacity: usize,
+        worker_count: usize,
+        spare_worker_count: usize,
+        tasks: FairQueue<Task>,
     ) -> io::Result<Self> {
         let pool = Self(PoolHandle(Arc::new(Shared {
             thread_name,
             class,
-            capacity,
-            tasks: Mutex::new(Some(VecDeque::new())),
-            task_available: Condvar::new(),
+            state: Mutex::new(State {
+                tasks,
+                idle_workers: Vec::new(),
+                spare_worker_count,
+                is_closed: false,
+            }),
         })));
-        (0..thread_count).try_for_each(|_| pool.0.start_worker())?;
+        (0..worker_count).try_for_each(|_| pool.0.start_worker())?;
         Ok(pool)
     }
 }
@@ -50,8 +67,12 @@ impl Pool {
 impl Drop for Pool {
     fn drop(&mut self) {
         let PoolHandle(shared) = &self.0;
-        let _tasks = shared.tasks.lock().take();
-        shared.task_available.notify_all();
+        let mut state = shared.state.lock();
+        state.is_closed = true;
+        state.idle_workers.iter().for_each(Thread::unpark);
+        while let Some(task) = state.tasks.pop(Instant::now()) {
+            MutexGuard::unlocked(&mut state, || drop(task));
+        }
     }
 }
 
@@ -59,35 +80,62 @@ impl PoolHandle {
     pub(super) fn start_worker(&self) -> io::Result<()> {
         let pool = self.clone();
         let run = move || {
-            while pool
-                .wait_for_task()
-                .is_some_and(|task| task().is_continue())
+            while let Some((task, should_shed)) = pool.wait_for_task()
+                && task(should_shed).is_continue()
             {}
         };
         self.0.class.spawn_thread(self.0.thread_name, run).map(drop)
     }
 
-    pub(super) fn push_task(&self, task: Task) {
-        let mut guard = self.0.tasks.lock();
-        if let Some(tasks) = guard.as_mut().filter(|tasks| tasks.len() < self.0.capacity) {
-            tasks.push_back(task);
-            // A worker that is notified under the lock can be handed the lock before it has a core.
-            // The I/O threads would then wait for a thread of a lower priority.
-            drop(guard);
-            self.0.task_available.notify_one();
+    pub(super) fn push_task(&self, task: Task, demand: Demand) {
+        let mut state = self.0.state.lock();
+        if state.is_closed {
+            return;
+        }
+        let _shed_task = state.tasks.push(task, demand);
+        let idle_worker = state.idle_workers.pop();
+        let needs_worker = idle_worker.is_none() && state.spare_worker_count > 0;
+        state.spare_worker_count -= usize::from(needs_worker);
+        // A worker that wakes under the lock can be handed the lock before it has a core. The I/O
+        // threads would then wait for a thread of a lower priority.
+        drop(state);
+        idle_worker.inspect(Thread::unpark);
+        if needs_worker && self.start_worker().is_err() {
+            self.0.state.lock().spare_worker_count += 1;
         }
     }
 
-    pub(super) fn get_queue_length(&self) -> usize {
-        self.0.tasks.lock().as_ref().map_or(0, VecDeque::len)
+    /// See [`FairQueue::count_delayed_reads`].
+    pub(super) fn count_delayed_reads(&self, now: Instant, min_delay: Duration) -> usize {
+        let state = self.0.state.lock();
+        state.tasks.count_delayed_reads(now, min_delay)
+    }
+
+    /// See [`FairQueue::should_refuse`].
+    pub(super) fn should_refuse(&self, flow: Flow, arrival: Arrival) -> bool {
+        let mut state = self.0.state.lock();
+        state.tasks.should_refuse(flow, Instant::now(), arrival)
+    }
+
+    /// See [`FairQueue::is_shedding`].
+    pub(super) fn is_shedding(&self, now: Instant) -> bool {
+        self.0.state.lock().tasks.is_shedding(now)
     }
 
     /// Returns `None` if the pool is closed.
-    fn wait_for_task(&self) -> Option<Task> {
-        let mut tasks = self.0.tasks.lock();
-        while tasks.as_ref()?.is_empty() {
-            self.0.task_available.wait(&mut tasks);
+    fn wait_for_task(&self) -> Option<(Task, bool)> {
+        let mut state = self.0.state.lock();
+        while !state.is_closed {
+            if let Some(task) = state.tasks.pop(Instant::now()) {
+                return Some(task);
+            }
+            let worker = thread::current();
+            let worker_id = worker.id();
+            state.idle_workers.push(worker);
+            MutexGuard::unlocked(&mut state, thread::park);
+            // A thread can wake without a task.
+            state.idle_workers.retain(|other| other.id() != worker_id);
         }
-        tasks.as_mut()?.pop_front()
+        None
     }
 }

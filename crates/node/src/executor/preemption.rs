@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -11,18 +12,19 @@ use tidegate_store::disk::has_read_ended;
 
 use super::long_reads::{LongRead, LongReads};
 use super::pool::PoolHandle;
-use super::{ReadSchedule, Shed, TIME_SLICE};
+use super::{Flow, ReadSchedule, Shed, TIME_SLICE};
 
 /// Planning the filter of a larger request takes many time slices, without a yield.
 const LONG_REQUEST_BYTES: usize = 64 << 10;
 
 /// What a read needs to continue after its first time slice.
 pub(super) struct BulkRead {
+    pub(super) flow: Flow,
     pub(super) schedule: ReadSchedule,
     pub(super) pool: PoolHandle,
     pub(super) long_reads: Arc<LongReads>,
     /// The caller holds the only strong reference.
-    pub(super) caller: Weak<()>,
+    pub(super) caller: Weak<AtomicBool>,
 }
 
 struct RunningRead {
@@ -63,14 +65,14 @@ pub(super) fn run_preemptibly<T>(
         cancellation: None,
     };
     if is_long && let Err(cause) = running.wait_for_time_slice(now) {
-        return (Err(cause), running.get_worker_flow());
+        return (Err(cause), running.get_next_step());
     }
     RUNNING_READ.set(Some(running));
     let output = read();
     let running = RUNNING_READ.take().expect("the read was running");
     (
         running.cancellation.map_or(Ok(output), Err),
-        running.get_worker_flow(),
+        running.get_next_step(),
     )
 }
 
@@ -84,7 +86,7 @@ pub(crate) fn end_interactive_time_slice() {
 }
 
 impl RunningRead {
-    fn get_worker_flow(&self) -> ControlFlow<()> {
+    fn get_next_step(&self) -> ControlFlow<()> {
         self.long_read
             .as_ref()
             .map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
@@ -120,7 +122,7 @@ impl RunningRead {
                 // Charges start here. The earlier reads of this thread ended in their first slice.
                 WorkClass::Bulk.assign_to_current_thread();
                 read.long_reads
-                    .enter(read.schedule.collection_hash, || read.pool.start_worker())
+                    .enter(read.flow, || read.pool.start_worker())
             }
         };
         let now = Instant::now();

@@ -9,6 +9,8 @@ use tokio::sync::mpsc;
 use super::*;
 
 const LONG_TIMEOUT: Duration = Duration::from_secs(600);
+const FLOW: Flow = Flow(0);
+const OTHER_FLOW: Flow = Flow(1);
 
 fn start_executor(thread_count: usize) -> Executor {
     Executor::start("node".to_owned(), thread_count).unwrap()
@@ -18,7 +20,6 @@ fn create_schedule(timeout: Duration) -> ReadSchedule {
     ReadSchedule {
         deadline: Instant::now() + timeout,
         is_deadline_strict: true,
-        collection_hash: 0,
         request_bytes: 0,
         is_batch_subquery: false,
     }
@@ -53,17 +54,13 @@ async fn endless_reads_block_no_others_and_stop_when_their_callers_leave() {
     let schedule = create_schedule(LONG_TIMEOUT);
     let (sender, mut receiver) = mpsc::channel::<()>(1);
     let endless_reads = Vec::from_iter(vec![sender; 8].into_iter().map(|sender| {
-        executor.run_bulk(schedule, move || {
+        executor.run_bulk(FLOW, schedule, move || {
             let _sender = &sender;
             run_until_cancelled();
         })
     }));
-    for collection_hash in [0, 1] {
-        let schedule = ReadSchedule {
-            collection_hash,
-            ..schedule
-        };
-        let output = executor.run_bulk(schedule, run_for_several_slices);
+    for flow in [FLOW, OTHER_FLOW] {
+        let output = executor.run_bulk(flow, schedule, run_for_several_slices);
         assert_eq!(output.await, Ok(true));
     }
     drop(endless_reads);
@@ -81,9 +78,11 @@ async fn a_full_queue_of_batch_subqueries_sheds_no_other_read() {
     let _guard = lock.lock().await;
     let _batch_subqueries = Vec::from_iter((0..=BATCH_SUBQUERY_QUEUE_CAPACITY).map(|_| {
         let lock = Arc::clone(&lock);
-        executor.run_bulk(batch_subquery_schedule, move || drop(lock.blocking_lock()))
+        executor.run_bulk(FLOW, batch_subquery_schedule, move || {
+            drop(lock.blocking_lock())
+        })
     }));
-    let read = executor.run_bulk(schedule, || ());
+    let read = executor.run_bulk(FLOW, schedule, || ());
     let output = tokio::time::timeout(Duration::from_secs(30), read).await;
     assert_eq!(output, Ok(Ok(())));
 }
@@ -97,7 +96,7 @@ async fn long_reads_and_short_batch_subqueries_are_charged_to_the_bulk_class() {
         schedule.is_batch_subquery = is_batch_subquery;
         let initial_cpu_time = Bulk.get_cpu_time();
         while Bulk.get_cpu_time() == initial_cpu_time {
-            assert_eq!(executor.run_bulk(schedule, read).await, Ok(true));
+            assert_eq!(executor.run_bulk(FLOW, schedule, read).await, Ok(true));
             assert!(Instant::now() < schedule.deadline);
         }
     }
@@ -107,15 +106,16 @@ async fn long_reads_and_short_batch_subqueries_are_charged_to_the_bulk_class() {
 async fn a_running_read_stops_at_its_deadline() {
     let executor = start_executor(1);
     let schedule = create_schedule(Duration::from_secs(1));
-    let output = executor.run_bulk(schedule, run_until_cancelled).await;
+    let output = executor.run_bulk(FLOW, schedule, run_until_cancelled).await;
     assert!(output.unwrap_err().message.contains("timeout_ms"));
 }
 
 #[tokio::test]
 async fn a_read_in_a_batch_is_cancelled_at_the_end_of_its_time_slice() {
     let executor = start_executor(1);
-    let output =
-        executor.run_interactive(|context| run_for_time_slice(context.now, run_until_cancelled));
+    let output = executor.run_interactive(FLOW, |context| {
+        run_for_time_slice(context.now, run_until_cancelled)
+    });
     assert_eq!(output.await, Ok(None));
 }
 
@@ -124,7 +124,7 @@ async fn queued_reads_run_on_all_workers() {
     let (executor, barrier) = (start_executor(4), Arc::new(Barrier::new(4)));
     let reads = (0..4).map(|index| {
         let barrier = Arc::clone(&barrier);
-        executor.run_bulk(create_schedule(LONG_TIMEOUT), move || {
+        executor.run_bulk(FLOW, create_schedule(LONG_TIMEOUT), move || {
             barrier.wait();
             index
         })
@@ -136,12 +136,12 @@ async fn queued_reads_run_on_all_workers() {
 async fn a_full_queue_and_an_expired_timeout_shed_the_read() {
     let (executor, barrier) = (start_executor(1), Arc::new(Barrier::new(2)));
     let worker_barrier = Arc::clone(&barrier);
-    let blocking = executor.run_bulk(create_schedule(LONG_TIMEOUT), move || {
+    let blocking = executor.run_bulk(FLOW, create_schedule(LONG_TIMEOUT), move || {
         worker_barrier.wait();
         worker_barrier.wait();
     });
     barrier.wait();
-    let submit = |timeout| executor.run_bulk(create_schedule(timeout), || ());
+    let submit = |timeout| executor.run_bulk(FLOW, create_schedule(timeout), || ());
     let expired = [Duration::ZERO; BULK_QUEUE_CAPACITY].map(submit);
     assert!(submit(LONG_TIMEOUT).await.is_err());
     thread::sleep(2 * MIN_TIMEOUT);
@@ -152,16 +152,80 @@ async fn a_full_queue_and_an_expired_timeout_shed_the_read() {
     }
 }
 
+/// Occupies the only bulk worker of `executor` until the result is dropped.
+async fn block_bulk_worker(executor: &Executor) -> impl Sized {
+    let (start_sender, start_receiver) = oneshot::channel();
+    let (end_sender, end_receiver) = oneshot::channel::<()>();
+    let read = executor.run_bulk(FLOW, create_schedule(LONG_TIMEOUT), move || {
+        start_sender.send(()).unwrap();
+        end_receiver.blocking_recv().unwrap_err();
+    });
+    start_receiver.await.unwrap();
+    (read, end_sender)
+}
+
+#[tokio::test]
+async fn a_queued_read_ends_at_its_deadline() {
+    let executor = start_executor(1);
+    let _blocking_read = block_bulk_worker(&executor).await;
+    for is_deadline_strict in [true, false] {
+        let schedule = ReadSchedule {
+            is_deadline_strict,
+            ..create_schedule(Duration::ZERO)
+        };
+        let read = executor.run_bulk(FLOW, schedule, || ());
+        let output = tokio::time::timeout(Duration::from_secs(60), read).await;
+        assert!(output.unwrap().is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_full_queue_of_one_flow_neither_sheds_nor_delays_another() {
+    let (executor, schedule) = (start_executor(1), create_schedule(LONG_TIMEOUT));
+    let blocking_read = block_bulk_worker(&executor).await;
+    let started_count = Arc::new(AtomicU32::new(0));
+    let submit_read = |flow| {
+        let started_count = Arc::clone(&started_count);
+        let read = move || started_count.fetch_add(1, Ordering::Relaxed);
+        executor.run_bulk(flow, schedule, read)
+    };
+    let _backlog = [FLOW; BULK_QUEUE_CAPACITY].map(submit_read);
+    let other_read = submit_read(OTHER_FLOW);
+    drop(blocking_read);
+    assert_eq!(other_read.await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_flow_runs_on_the_workers_while_its_reads_are_expensive() {
+    let executor = start_executor(1);
+    let run_read = |flow, is_expensive| {
+        executor.run_interactive(flow, move |context| {
+            if is_expensive {
+                run_for_several_slices();
+            }
+            context.thread_kind
+        })
+    };
+    assert_eq!(run_read(FLOW, true).await, Ok(ThreadKind::Io));
+    run_read(FLOW, true).await.unwrap();
+    assert_eq!(run_read(FLOW, false).await, Ok(ThreadKind::Worker));
+    assert_eq!(run_read(OTHER_FLOW, false).await, Ok(ThreadKind::Io));
+    for _ in 0..1_000 {
+        run_read(FLOW, false).await.unwrap();
+    }
+    assert_eq!(run_read(FLOW, false).await, Ok(ThreadKind::Io));
+}
+
 #[tokio::test]
 async fn workers_take_the_reads_that_their_thread_does_not_reach_in_time() {
-    let (executor, barrier) = (start_executor(2), Arc::new(Barrier::new(3)));
-    let slow_read = executor.run_interactive(|_| {
-        thread::sleep(2 * queue::MAX_LOCAL_DELAY);
+    let (executor, barrier) = (start_executor(3), Arc::new(Barrier::new(3)));
+    let slow_read = executor.run_interactive(FLOW, |_| {
+        thread::sleep(2 * MAX_LOCAL_DELAY);
         thread::current().id()
     });
-    // They finish only if this thread and both workers each take one.
+    // They finish only if each worker takes one.
     let reads = Vec::from_iter(vec![barrier; 3].into_iter().map(|barrier| {
-        executor.run_interactive(move |_| {
+        executor.run_interactive(FLOW, move |_| {
             barrier.wait();
         })
     }));
@@ -189,7 +253,7 @@ fn a_job_yields_its_thread_and_outlives_its_runtime() {
     let (executor, (sender, mut receiver)) = (start_executor(1), mpsc::unbounded_channel());
     let runtime = tokio::runtime::Builder::new_current_thread().build();
     runtime.unwrap().block_on(async {
-        executor.push_job(Box::new(SlowReads(8, sender)));
+        executor.push_job(FLOW, Box::new(SlowReads(8, sender)));
         assert_eq!(receiver.recv().await, Some(7));
     });
     assert!(std::iter::from_fn(|| receiver.blocking_recv()).eq((0..7).rev()));
@@ -199,12 +263,12 @@ fn a_job_yields_its_thread_and_outlives_its_runtime() {
 async fn reads_are_refused_while_other_tasks_keep_the_thread_busy() {
     const TASK_DURATION: Duration = Duration::from_millis(20);
     let executor = start_executor(1);
-    assert!(!executor.should_refuse_read(Arrival::Framed));
+    assert!(!executor.should_refuse_read(None, Arrival::Framed));
     let mut is_refused = false;
     for _ in 0..100 {
-        let output = executor.run_interactive(|_| ());
+        let output = executor.run_interactive(FLOW, |_| ());
         thread::sleep(TASK_DURATION);
-        is_refused = executor.should_refuse_read(Arrival::Framed);
+        is_refused = executor.should_refuse_read(None, Arrival::Framed);
         let _ = output.await;
         if is_refused {
             break;
@@ -212,5 +276,5 @@ async fn reads_are_refused_while_other_tasks_keep_the_thread_busy() {
     }
     assert!(is_refused);
     // The queue is empty now.
-    assert!(!executor.should_refuse_read(Arrival::Framed));
+    assert!(!executor.should_refuse_read(None, Arrival::Framed));
 }

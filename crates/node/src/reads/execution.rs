@@ -5,7 +5,6 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use prost::Message;
@@ -14,18 +13,19 @@ use tidegate_index::ReadView;
 use tidegate_store::disk::{DamagedRow, run_cached_read, run_disk_read};
 
 use super::{admit_response, build_not_ready_error};
-use crate::executor::{BatchContext, Executor, ReadSchedule, ViewCache, run_for_time_slice};
+use crate::executor::{
+    BatchContext, Executor, Flow, ReadSchedule, ThreadKind, ViewCache, run_for_time_slice,
+};
 use crate::gate::GateOutcome;
 use crate::{ResponseAccount, ResponseCharge};
-
-/// The time slice of a read on a disk thread starts after this time, most of which it waits.
-const DISK_WAIT_TIME: Duration = Duration::from_millis(10);
 
 /// A validated read, bound to the node that answers it.
 pub(crate) trait Read: Send + Sync + Sized + 'static {
     type Response: Message + 'static;
 
     fn get_executor(&self) -> &Arc<Executor>;
+
+    fn get_collection_name(&self) -> &str;
 
     fn get_schedule(&self) -> ReadSchedule;
 
@@ -81,22 +81,24 @@ pub(super) fn try_read<R: Read, T>(
     let Some(view) = view else {
         return Ok(ControlFlow::Continue(Deferral::Pending));
     };
+    let may_wait_for_disk = context.thread_kind == ThreadKind::DiskWorker;
     // A read reaches a disk thread only after these tests.
-    if !context.may_wait_for_disk {
+    if !may_wait_for_disk {
         if read.is_bulk(&view) {
             return Ok(ControlFlow::Continue(read.defer_bulk(view)));
         } else if view.is_cold() {
             return Ok(ControlFlow::Continue(Deferral::Cold(view)));
         }
     }
-    let run_from = |start| run_for_time_slice(start, || respond(read, &view));
-    let output = if context.may_wait_for_disk {
-        let (output, needs_disk) = run_disk_read(|| run_from(context.now + DISK_WAIT_TIME))
-            .map_err(|DamagedRow| build_damage_error(&view))?;
+    let start = context.get_slice_start();
+    let run = || run_for_time_slice(start, || respond(read, &view));
+    let output = if may_wait_for_disk {
+        let (output, needs_disk) =
+            run_disk_read(run).map_err(|DamagedRow| build_damage_error(&view))?;
         view.record_disk_use(needs_disk);
         Some(output)
     } else {
-        run_cached_read(|| run_from(context.now)).map_err(|DamagedRow| build_damage_error(&view))?
+        run_cached_read(run).map_err(|DamagedRow| build_damage_error(&view))?
     };
     if let Some(Some(result)) = output {
         context.answered_count += 1;
@@ -129,6 +131,7 @@ pub(super) async fn resume_read<R: Read>(
 ) -> Result<R::Response> {
     let executor = Arc::clone(read.get_executor());
     let account = ResponseAccount::get_current();
+    let flow = Flow::new(account, read.get_collection_name());
     let respond = move |read: &mut R, view: &ReadView| {
         account.run_function(|| build_charged_response(read, view))
     };
@@ -149,14 +152,14 @@ pub(super) async fn resume_read<R: Read>(
                     view.record_disk_use(needs_disk);
                     output
                 };
-                let output = executor.run_bulk(schedule, respond).await??;
+                let output = executor.run_bulk(flow, schedule, respond).await??;
                 return Ok(output.expect("a bulk read needs no other node").0);
             }
         };
         let attempt = move |context: &mut _| (try_read(&mut *read, view, context, respond), read);
         let (outcome, returned_read) = match is_cold {
-            true => executor.run_on_disk_thread(attempt).await?,
-            false => executor.run_interactive(attempt).await?,
+            true => executor.run_on_disk_thread(flow, attempt).await?,
+            false => executor.run_interactive(flow, attempt).await?,
         };
         match outcome? {
             ControlFlow::Break((response, _charge)) => return Ok(response),

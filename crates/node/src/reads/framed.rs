@@ -1,20 +1,19 @@
-//! The searches of one frame, as one job: each is decoded into the buffers of the one before, and
+//! The searches of one frame in one collection, as a job: each is decoded into the buffers of the one before, and
 //! its response is encoded from hits that borrow from the view.
 
 use std::ops::ControlFlow;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tidegate_core::Result;
 use tidegate_index::ReadView;
 use tidegate_proto::Operation;
-use tidegate_proto::wire::{EncodedRequest, ResponseWriter, ReusableMessage};
+use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
 use tokio::sync::oneshot;
 
 use super::execution::{Read, resume_read, try_read};
 use crate::batch::decode_request;
-use crate::executor::{BatchContext, Job};
-use crate::{BatchOutput, Node, ResponseAccount, wrap_result};
+use crate::executor::{Arrival, BatchContext, Flow, Job};
+use crate::{BatchFutures, BatchOutput, Node, ResponseAccount, wrap_result};
 
 /// The typical size of a response with 10 hits and a token that names 16 rows.
 const RESPONSE_BYTES: usize = 1280;
@@ -46,21 +45,40 @@ struct SearchJob<S> {
     sender: Option<oneshot::Sender<BatchOutput>>,
 }
 
-/// Queues `requests`, which are at least one `S`.
+/// Queues `requests`, which are at least one `S`, as jobs of one flow each.
 pub(crate) fn start_searches<S: FramedSearch>(
     node: &Node,
-    requests: Vec<EncodedRequest>,
-) -> BoxFuture<'static, BatchOutput> {
-    let (sender, receiver) = oneshot::channel();
-    node.get_executor().push_job(Box::new(SearchJob {
-        node: node.clone(),
-        account: ResponseAccount::get_current(),
-        output: BatchOutput::with_capacity(requests.len() * RESPONSE_BYTES),
-        requests: requests.into_iter(),
-        decoded: S::default(),
-        sender: Some(sender),
-    }));
-    Box::pin(receiver.map(|output| output.expect("a job sends its output when it is dropped")))
+    mut requests: Vec<EncodedRequest>,
+) -> BatchFutures {
+    let (executor, account) = (node.get_executor(), ResponseAccount::get_current());
+    let mut futures = BatchFutures::new();
+    while let Some(first) = requests.first().cloned() {
+        let collection = first.find_collection();
+        let flow = Flow::new(account, &String::from_utf8_lossy(collection));
+        let max_length = executor.get_max_job_length(flow).min(requests.len());
+        let mut job_requests = Vec::with_capacity(max_length);
+        let is_in_flow = |request: &mut EncodedRequest| request.find_collection() == collection;
+        job_requests.extend(requests.extract_if(.., is_in_flow).take(max_length));
+        let (sender, receiver) = oneshot::channel();
+        let job = SearchJob {
+            node: node.clone(),
+            account,
+            output: BatchOutput::with_capacity(job_requests.len() * RESPONSE_BYTES),
+            requests: job_requests.into_iter(),
+            decoded: S::default(),
+            sender: Some(sender),
+        };
+        // A coordinator has admitted the other kinds. Dropping a job sheds its searches.
+        if first.kind != Some(BatchKind::Search)
+            || !executor.should_refuse_read(Some(flow), Arrival::Framed)
+        {
+            executor.push_job(flow, Box::new(job));
+        }
+        let output =
+            receiver.map(|output| output.expect("a job sends its output when it is dropped"));
+        futures.push(output.boxed());
+    }
+    futures
 }
 
 impl<S: FramedSearch> SearchJob<S> {

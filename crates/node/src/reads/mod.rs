@@ -133,9 +133,12 @@ impl<R: LocalRead> Read for ClientRead<R> {
         &self.node.reader.executor
     }
 
+    fn get_collection_name(&self) -> &str {
+        self.request.get_target(&self.parsed).get_collection_name()
+    }
+
     fn get_schedule(&self) -> ReadSchedule {
-        let collection = self.request.get_target(&self.parsed).get_collection_name();
-        create_schedule(&self.requirements, collection, &self.request)
+        create_schedule(&self.requirements, &self.request)
     }
 
     fn try_open_view(&mut self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {
@@ -211,16 +214,11 @@ impl LogNode {
 }
 
 /// Returns what the executor must know about a client's `request`.
-fn create_schedule(
-    requirements: &ReadRequirements,
-    collection: &str,
-    request: &impl Message,
-) -> ReadSchedule {
+fn create_schedule(requirements: &ReadRequirements, request: &impl Message) -> ReadSchedule {
     ReadSchedule {
         is_batch_subquery: false,
         deadline: requirements.get_deadline().into_std(),
         is_deadline_strict: requirements.is_deadline_strict,
-        collection_hash: RowKey::from_id(collection).0,
         request_bytes: request.encoded_len(),
     }
 }

@@ -262,12 +262,15 @@ impl Read for Subquery {
         self.node.get_executor()
     }
 
+    fn get_collection_name(&self) -> &str {
+        &self.query.collection
+    }
+
     fn get_schedule(&self) -> ReadSchedule {
         let timeout = Duration::from_millis(self.query.timeout_ms.into());
         ReadSchedule {
             deadline: std::time::Instant::now() + timeout,
             is_deadline_strict: self.query.is_deadline_strict,
-            collection_hash: RowKey::from_id(&self.query.collection).0,
             request_bytes: self.query.filter.len(),
             is_batch_subquery: self.is_batch_subquery(),
         }

@@ -44,6 +44,26 @@ impl EncodedRequest {
     pub fn get_body(&self) -> &[u8] {
         &self.message[self.message.len() - self.body_length..]
     }
+
+    /// Returns the name of the collection, or no bytes if the request has none or is malformed.
+    pub fn find_collection(&self) -> &[u8] {
+        let field_numbers: &[u32] = match self.kind {
+            Some(BatchKind::Search | BatchKind::Write) => &[1],
+            Some(BatchKind::ShardSearch) => &[3, 6],
+            Some(BatchKind::ScoreRows) => &[1, 6],
+            None => &[],
+        };
+        (field_numbers.iter()).fold(self.get_body(), |message, &expected_number| {
+            let mut content = &[][..];
+            let result = visit_fields(message, |number, wire_type, value| {
+                if number == expected_number {
+                    content = strip_length(wire_type, value)?;
+                }
+                Ok(())
+            });
+            result.map_or(&[], |()| content)
+        })
+    }
 }
 
 /// Calls `visit` with the field number, the wire type and the encoded value of each field.

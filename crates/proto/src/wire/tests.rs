@@ -128,6 +128,34 @@ fn a_frame_splits_into_its_requests() {
 }
 
 #[test]
+fn the_collection_of_a_request_is_found_without_decoding() {
+    let query = Some(PartialQuery {
+        collection: "notes".into(),
+        vector: vec![1.0; 100],
+        ..Default::default()
+    });
+    let search = SearchRequest {
+        collection: "notes".into(),
+        ..create_search()
+    };
+    let shard_search = ShardSearchRequest {
+        query: query.clone(),
+        ..Default::default()
+    };
+    let bodies = [
+        search.into_body(),
+        shard_search.into_body(),
+        ScoreRowsRequest { query }.into_body(),
+        ScoreRowsRequest::default().into_body(),
+    ];
+    let requests = Vec::from_iter(bodies.map(Some).map(|body| Request { id: 1, body }));
+    let (frame, mut names) = (RequestFrame { requests }.encode_to_vec(), Vec::new());
+    let push_name = |request: EncodedRequest| names.push(request.find_collection().to_vec());
+    split_frame(&frame.into(), push_name).unwrap();
+    assert_eq!(names, ["notes", "notes", "notes", ""].map(str::as_bytes));
+}
+
+#[test]
 fn borrowed_responses_encode_like_the_generated_messages() {
     for length in (0..140).chain(8150..8200).chain([20_000, 3 << 20]) {
         let attributes = "x".repeat(length);

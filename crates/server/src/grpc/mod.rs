@@ -126,6 +126,7 @@ pub(crate) async fn serve_unary<E: Endpoint>(
     let result = async {
         caller.authorize(E::KIND.get_role())?;
         let payload = read_unary_payload(&service, body).await?;
+        service.check_capacity(E::KIND, None)?;
         let decode = |bytes: &[u8]| decode_message::<E>(E::MESSAGE_NAME, bytes);
         let encode = |response, _: Option<&mut _>| Ok(encode_message(&response));
         service

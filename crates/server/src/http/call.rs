@@ -19,6 +19,7 @@ use super::error::{HttpError, HttpResult};
 use super::json::{
     NoFields, create_json_response, encode_json, measure_json, parse_body, parse_query,
 };
+use super::search::split_collection_path;
 use crate::endpoint::Endpoint;
 use crate::payload::{PAYLOAD_TIMEOUT, Payload, create_size_error, create_timeout_error};
 use crate::security::{Caller, Role};
@@ -95,6 +96,8 @@ impl Call {
         R: From<E::Response> + Serialize,
     {
         let payload = self.accept_payload(E::KIND.get_role()).await?;
+        let collection = split_collection_path(self.uri.path()).map(|(name, _)| name);
+        self.service.check_capacity(E::KIND, collection)?;
         self.execute::<E, R>(payload, |body| parse_body(body).map(convert))
             .await
     }

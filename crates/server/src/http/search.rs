@@ -20,11 +20,14 @@ pub(super) fn create_routes() -> ApiRouter {
         .routes(routes!(search_batch))
 }
 
+/// Returns the collection and the operation that `path` names.
+pub(super) fn split_collection_path(path: &str) -> Option<(&str, &str)> {
+    path.strip_prefix("/v1/collections/")?.split_once('/')
+}
+
 /// Returns whether `path` is that of [`search`].
 pub(crate) fn is_search_path(path: &str) -> bool {
-    path.strip_prefix("/v1/collections/")
-        .and_then(|rest| rest.split_once('/'))
-        .is_some_and(|(_, operation)| operation == "search")
+    split_collection_path(path).is_some_and(|(_, operation)| operation == "search")
 }
 
 /// Defines the two types that have the fields of one search.

@@ -197,7 +197,7 @@ impl Acceptor {
             let service = acceptor.router.get_service()?;
             service.authenticator.find_caller(authorization)?;
             service
-                .check_capacity(OperationKind::Search)
+                .check_capacity(OperationKind::Search, None)
                 .err()
                 .map(encode_error)
         };

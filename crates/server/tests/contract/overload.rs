@@ -58,7 +58,11 @@ async fn searches_are_refused_before_they_are_parsed_and_writes_are_not() {
         let refusal = repeat_malformed_search(&node, 429).await;
         refusal.expect_error(429, "OVERLOADED", &["more reads than it can execute"]);
         assert_eq!(refusal.headers["retry-after"], "1");
-        let (stream, invalid_search) = (node.connect_stream(), SearchRequest::default());
+        let stream = node.connect_stream();
+        let invalid_search = SearchRequest {
+            collection: "notes".to_owned(),
+            ..SearchRequest::default()
+        };
         while stream
             .call(invalid_search.clone())
             .await
@@ -67,6 +71,8 @@ async fn searches_are_refused_before_they_are_parsed_and_writes_are_not() {
             .as_str()
             != "OVERLOADED"
         {}
+        let other_search = node.post("/v1/collections/other/search", MALFORMED_BODY);
+        other_search.await.expect_invalid(&["request body"]);
         node.post(WRITE, json!({"deletes": ["0"]}))
             .await
             .expect_success();

@@ -295,9 +295,12 @@ impl<R: SearchOperation> Read for ClientSearch<R> {
         self.node.get_executor()
     }
 
+    fn get_collection_name(&self) -> &str {
+        self.request.message.get_collection()
+    }
+
     fn get_schedule(&self) -> ReadSchedule {
-        let message = &self.request.message;
-        create_schedule(&self.requirements, message.get_collection(), message)
+        create_schedule(&self.requirements, &self.request.message)
     }
 
     fn try_open_view(&mut self, views: &mut ViewCache) -> Result<Option<Arc<ReadView>>> {

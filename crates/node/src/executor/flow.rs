@@ -1,0 +1,65 @@
+//! The unit of fairness among reads, and the measured cost of each one's reads.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use tidegate_core::RowKey;
+
+use crate::ResponseAccount;
+
+/// Flows that share an entry of [`ReadCosts`] only blur each other's estimate.
+const COST_ENTRY_COUNT: usize = 1024;
+/// An estimate is the mean of about this many reads.
+const SMOOTHED_READ_COUNT: u32 = 32;
+
+/// Identifies the reads of one API key in one collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Flow(pub(super) u64);
+
+impl Flow {
+    pub(crate) fn new(account: ResponseAccount, collection: &str) -> Self {
+        let collection_hash = RowKey::from_id(collection).0;
+        Self(collection_hash.wrapping_add(account.key_index as u64))
+    }
+}
+
+/// The mean CPU time of the recent reads of each flow, in nanoseconds.
+pub(super) struct ReadCosts(Box<[AtomicU32; COST_ENTRY_COUNT]>);
+
+impl ReadCosts {
+    pub(super) fn new() -> Self {
+        Self(Box::new([const { AtomicU32::new(0) }; _]))
+    }
+
+    fn get_entry(&self, flow: Flow) -> &AtomicU32 {
+        &self.0[flow.0 as usize % COST_ENTRY_COUNT]
+    }
+
+    /// Returns the expected CPU time of the next read of `flow`.
+    pub(super) fn estimate_cost(&self, flow: Flow) -> Duration {
+        Duration::from_nanos(self.get_entry(flow).load(Ordering::Relaxed).into())
+    }
+
+    /// Records that `read_count` reads took `cpu_time` together. Concurrent calls may count as one.
+    pub(super) fn record_reads(&self, flow: Flow, read_count: usize, cpu_time: Duration) {
+        let total = self.estimate_cost(flow) * SMOOTHED_READ_COUNT + cpu_time;
+        let mean = total / (SMOOTHED_READ_COUNT + read_count as u32);
+        let nanos = u32::try_from(mean.as_nanos()).unwrap_or(u32::MAX);
+        self.get_entry(flow).store(nanos, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_estimate_follows_the_recent_reads_of_its_flow() {
+        let costs = ReadCosts::new();
+        for cost in [500, 50].map(Duration::from_micros) {
+            (0..100).for_each(|_| costs.record_reads(Flow(1), 4, 4 * cost));
+            assert!(costs.estimate_cost(Flow(1)).abs_diff(cost) < Duration::from_micros(1));
+        }
+        assert_eq!(costs.estimate_cost(Flow(2)), Duration::ZERO);
+    }
+}
