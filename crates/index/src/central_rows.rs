@@ -8,6 +8,8 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rand::prelude::*;
+use rayon::ThreadPool;
+use rayon::prelude::*;
 use tidegate_core::Metric;
 use tidegate_kernels::{ExactQuery, compute_dot, normalize};
 use tidegate_store::{Slot, TableView};
@@ -27,6 +29,8 @@ const MIN_INDEXED_ROW_COUNT: usize = 2_048;
 const SAMPLE_LENGTH: usize = 256;
 /// Most slots of a table can be unused after many deletes.
 const MAX_DRAW_COUNT: usize = 1 << 18;
+/// The new rows that one thread of a pool tests at a time.
+const CHUNK_LENGTH: usize = 256;
 /// A search scans every list if it does one unit of work for this many rows.
 const ROWS_PER_WORK_UNIT: f32 = 256.0;
 
@@ -117,13 +121,18 @@ impl CentralRows {
     }
 
     /// Adds the central rows among `slots`, which the index has just inserted.
-    pub fn insert_rows(&self, slots: &[Slot], table: TableView<'_>) {
+    pub fn insert_rows(&self, slots: &[Slot], table: TableView<'_>, pool: Option<&ThreadPool>) {
         let state = &mut *self.state.lock();
         state.remaining_change_count = state.remaining_change_count.saturating_sub(slots.len());
         if let Some(center) = &state.center {
+            let select_rows = |slots| center.select_rows(table, |hits| hits.rerank(slots));
+            let candidates: Option<Vec<_>> = pool.map(|pool| {
+                let chunks = slots.par_chunks(CHUNK_LENGTH);
+                pool.install(|| chunks.flat_map_iter(select_rows).collect())
+            });
             let slots = center.select_rows(table, |hits| {
                 self.submit_rows(hits);
-                hits.rerank(slots);
+                hits.rerank(candidates.as_deref().unwrap_or(slots));
             });
             state.is_truncated |= slots.len() == MAX_ROW_COUNT;
             self.slots.store(Arc::new(slots));

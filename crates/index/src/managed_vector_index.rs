@@ -143,6 +143,14 @@ impl DerivedIndex for ManagedVectorIndex {
         self.calibration.get_revision()
     }
 
+    fn prepare_build(&self, slots: &SlotSet, table: TableView<'_>, pool: &ThreadPool) -> bool {
+        let context = UpdateContext {
+            vectors: &table,
+            thread_pool: Some(pool),
+        };
+        self.get_index().prepare_build(slots, context)
+    }
+
     fn insert(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
         self.get_index().insert(
             slots,
@@ -152,7 +160,7 @@ impl DerivedIndex for ManagedVectorIndex {
             },
         );
         self.partial_indexes.insert(slots, table);
-        self.central_rows.insert_rows(slots, table);
+        self.central_rows.insert_rows(slots, table, thread_pool);
         self.context
             .inserted_row_count
             .fetch_add(slots.len() as u64, Ordering::Relaxed);

@@ -151,6 +151,13 @@ pub trait VectorIndex: Send + Sync {
     /// load, and up to 65,536 with a thread pool.
     fn insert(&self, slots: &[Slot], context: UpdateContext<'_>);
 
+    /// Announces the rows that are about to be inserted, so that an empty index can train for all of them.
+    /// Does one step of that, and returns whether another must precede their insertion.
+    ///
+    /// The engine calls it, with a thread pool, before each batch of those rows and once when none is
+    /// left. `missing_slots` only shrinks between calls, and the vectors of its members are readable.
+    fn prepare_build(&self, missing_slots: &SlotSet, context: UpdateContext<'_>) -> bool;
+
     /// Removes `slots`, all of which are in the index.
     ///
     /// Their vectors stay readable until this call returns. After that, the slots can be inserted

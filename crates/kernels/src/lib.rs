@@ -21,9 +21,12 @@ mod float;
 mod float16;
 mod ground_truth;
 mod int8;
+mod int8_matrix;
 mod list_scan;
 mod matrix;
 mod memory;
+mod panel;
+mod projection;
 mod refinement;
 mod residual;
 mod rotation;
@@ -42,6 +45,7 @@ pub use float::{
 };
 pub use ground_truth::{GroundTruth, Neighbor};
 pub use int8::{QuantizedQuery, QuantizedRows, round_to_int8};
+pub use int8_matrix::{Int8Matrix, Int8Row, Int8RowsMut};
 pub use list_scan::{ListQuery, MAX_LIST_BLOCK_COUNT, ScannedList, VACANT_WORD, get_entry_norm};
 pub use matrix::Matrix;
 pub use memory::{
@@ -49,5 +53,7 @@ pub use memory::{
     get_segment_end, prefetch, prefetch_address, prefetch_ahead, prefetch_pages,
     release_free_memory, use_small_arenas,
 };
+pub use panel::{MAX_PANEL_COUNT, MAX_PANEL_LENGTH, NearVector, NearestVectors, Panel, PanelVisit};
+pub use projection::Projection;
 pub use residual::{Residual, ScoreFormula};
 pub use rotation::Rotation;

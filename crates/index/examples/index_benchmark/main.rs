@@ -23,6 +23,7 @@ use rayon::ThreadPool;
 use serde::Serialize;
 use tidegate_core::Metric;
 use tidegate_index::partition::PartitionIndex;
+use tidegate_index::slot_set::SlotSet;
 use tidegate_index::vector_index::{UpdateContext, VectorIndex};
 use tidegate_kernels::InstructionSet;
 use tidegate_store::Slot;
@@ -68,6 +69,9 @@ struct Arguments {
     /// Loads the rows cluster by cluster.
     #[arg(long)]
     sorted: bool,
+    /// Announces all rows before the first is inserted, as a rebuild does. Otherwise they arrive as a stream.
+    #[arg(long, conflicts_with_all = ["sorted", "stop_file"])]
+    build: bool,
     #[arg(long, default_value_t = 11)]
     seed: u64,
     #[arg(long, default_value = "cosine")]
@@ -188,6 +192,8 @@ fn build_index(arguments: &Arguments, rows: &Rows, pool: &ThreadPool) -> (Partit
     };
     let [start, mut last_report] = [0; 2].map(|row_count| LoadProgress::measure(rows, row_count));
     let (mut row_count, mut max_batch_duration) = (0, Duration::ZERO);
+    let announced_slots = SlotSet::from_iter(slots.iter().copied().filter(|_| arguments.build));
+    while index.prepare_build(&announced_slots, context) {}
     for (batch_count, slots) in (1usize..).zip(slots.chunks(BULK_BATCH_LENGTH)) {
         let batch_start_time = Instant::now();
         index.insert(slots, context);
@@ -208,6 +214,7 @@ fn build_index(arguments: &Arguments, rows: &Rows, pool: &ThreadPool) -> (Partit
             break;
         }
     }
+    index.prepare_build(&SlotSet::default(), context);
     eprintln!(
         "Loaded {}, with {} kernels on {} threads. The longest batch took {max_batch_duration:.0?}. {}.",
         LoadProgress::measure(rows, row_count).describe_since(&start),

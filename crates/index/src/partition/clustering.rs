@@ -5,6 +5,10 @@ use tidegate_kernels::{compute_dot, compute_squared_l2, round_to_int8, run_vecto
 
 use super::parallel::fill_chunks;
 
+/// Training drops a centroid that attracts fewer distinct vectors. Such a mean is never written to a file:
+/// it would reveal its vectors after their deletion.
+pub const MIN_CLUSTER_SIZE: usize = 6;
+
 const MAX_ITERATIONS: usize = 6;
 const POWER_ITERATIONS: usize = 3;
 
@@ -14,6 +18,20 @@ const MIN_SIDE_FRACTION: f32 = 0.38;
 
 /// A centroid is rounded if every squared residual is at least this many times the squared error.
 const MIN_RESIDUAL_TO_ERROR_RATIO: f32 = 16.0;
+
+/// Rounds `centroid` to int8 if `are_distant` finds its members beyond the given squared distance from it.
+pub(super) fn round_centroid(
+    centroid: Vec<f32>,
+    are_distant: impl FnOnce(&[f32], f32) -> bool,
+) -> Vec<f32> {
+    let rounded = round_to_int8(&centroid);
+    let min_distance = MIN_RESIDUAL_TO_ERROR_RATIO * compute_squared_l2(&centroid, &rounded);
+    if are_distant(&centroid, min_distance) {
+        rounded
+    } else {
+        centroid
+    }
+}
 
 /// Contiguous vectors, addressed by index.
 #[derive(Clone, Copy)]
@@ -62,15 +80,11 @@ impl<'a> Vectors<'a> {
     /// Rounds `centroid` to int8, which takes a fifth of the memory, unless it has several `members`
     /// and any is so near to it that the error would matter.
     pub(super) fn round_centroid(self, members: &[usize], centroid: Vec<f32>) -> Vec<f32> {
-        let rounded = round_to_int8(&centroid);
-        let min_distance = MIN_RESIDUAL_TO_ERROR_RATIO * compute_squared_l2(&centroid, &rounded);
-        let is_distant =
-            |&member: &usize| compute_squared_l2(self.get_vector(member), &centroid) > min_distance;
-        if members.len() == 1 || members.iter().all(is_distant) {
-            rounded
-        } else {
-            centroid
-        }
+        round_centroid(centroid, |centroid, min_distance| {
+            let mut vectors = members.iter().map(|&member| self.get_vector(member));
+            members.len() == 1
+                || vectors.all(|vector| compute_squared_l2(vector, centroid) > min_distance)
+        })
     }
 
     /// Returns clusters of at most `max_size` indexes that cover all vectors.

@@ -165,12 +165,12 @@ fn create_table(dimension: usize, sums: &[Vec<f32>], sizes: &[f32]) -> CentroidT
 }
 
 /// Returns the cost of joining a cluster of `size`, for each unit of squared distance from its mean.
-fn compute_weight(size: f32, mean_size: f32) -> f32 {
+pub(super) fn compute_weight(size: f32, mean_size: f32) -> f32 {
     size / (size + 1.0) * (size / mean_size).powf(BALANCE_EXPONENT)
 }
 
 /// Returns the factor by which a vector's squared distance from the mean of its cluster of `size`
 /// grows when the vector is excluded from that mean.
-fn compute_exclusion_factor(size: f32) -> f32 {
+pub(super) fn compute_exclusion_factor(size: f32) -> f32 {
     (size / (size - 1.0)).powi(2)
 }

@@ -4,6 +4,7 @@
 //! centroid. The centroids of one *layer* of lists are the *items* of the layer above, so the same
 //! code stores, searches and trains every layer. The tree grows from one list: a full list splits at
 //! once, and each *region* of lists gets new centroids from k-means when it has nearly doubled or drifted.
+//! With a thread pool, a [`bulk`] build or load trains many regions at once instead.
 //!
 //! A search descends with a beam, scans the nearest lists and submits the best estimates for exact
 //! scoring. It takes no lock. A row that moves is first added at its destination, and is removed
@@ -12,6 +13,7 @@
 //! A search is bound by memory traffic; `journal/decisions/indexes/partitioned-index.md` has the arithmetic.
 
 mod block_allocator;
+mod bulk;
 mod chunked_vec;
 pub mod clustering;
 mod compaction;
@@ -132,6 +134,10 @@ impl VectorIndex for PartitionIndex {
                 outliers.add_rows(slots, generation, context);
             }
         });
+    }
+
+    fn prepare_build(&self, missing_slots: &SlotSet, context: UpdateContext<'_>) -> bool {
+        self.update(|generation| (generation.create_writer(context)).advance_build(missing_slots))
     }
 
     fn remove(&self, slots: &[Slot], context: UpdateContext<'_>) {

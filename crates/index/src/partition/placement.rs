@@ -11,6 +11,7 @@ use std::sync::mpsc::sync_channel;
 use arrayvec::ArrayVec;
 use tidegate_kernels::{Candidates, QuantizedQuery, Residual, prefetch};
 
+use super::bulk::TreeRouter;
 use super::descent::Descent;
 use super::exact_matches::VectorHash;
 use super::layer::{Band, Entry, Location};
@@ -35,6 +36,14 @@ const TRAINING_BEAM_INCREASE: usize = 4;
 
 /// Each stage of planning runs for this many items, and prefetches for the next stage.
 const BATCH_LENGTH: usize = 4;
+
+/// The rows that a [`TreeRouter`] takes at once. More would share the loads of more groups, but leave
+/// the cache, and delay the first plan that the writer can apply.
+const MIN_ROUTED_LENGTH: usize = 256;
+const MAX_ROUTED_LENGTH: usize = 1_024;
+const PLANS_PER_THREAD: usize = 3;
+/// Among more groups, few rows of a batch visit the same one, and the short codes of a descent cost less.
+const MAX_GROUPS_PER_ROUTED_ROW: usize = 8;
 
 /// Room for the beam, the excess of a selection and an item's current lists.
 const MAX_CHOICE_COUNT: usize = 48;
@@ -101,11 +110,22 @@ thread_local! {
 /// An item and its current entries.
 type PlacedItem = (u32, [Location; 2]);
 
+/// Adds the hashes of the rows among `items` that have no entry. Their vectors are the queries of `descents`.
+fn record_hashes(level: usize, items: &[PlacedItem], descents: &[Descent], plan: &mut Plan) {
+    for (&(item, locations), descent) in items.iter().zip(descents) {
+        if level == 0 && locations == [Location::NONE; 2] {
+            let hash = VectorHash::new(descent.scanner.get_query());
+            plan.hashes.push((item, hash));
+        }
+    }
+}
+
 /// Chooses lists in one layer. It reads nothing that applying a plan changes, so the two can overlap.
 struct Planner<'a> {
     tree: &'a Tree,
     vectors: &'a dyn VectorSource,
     known_vectors: &'a [RegionVectors],
+    router: Option<&'a TreeRouter>,
     live_lists: &'a BitSet<u32>,
     is_training: bool,
 }
@@ -114,37 +134,64 @@ impl Planner<'_> {
     /// Plans giving each of `items` its entries in the best lists of the whole layer.
     fn plan_best_lists(&self, level: usize, items: &[PlacedItem]) -> Plan {
         let mut plan = Plan::default();
-        self.plan_items(level, items, &mut plan, |items, descents, plan| {
-            for (&(item, locations), descent) in items.iter().zip(&mut *descents) {
-                if level == 0 && locations == [Location::NONE; 2] {
-                    plan.hashes
-                        .push((item, VectorHash::new(descent.scanner.get_query())));
+        let Some(router) = self.router else {
+            self.plan_items(level, items, &mut plan, |items, descents, plan| {
+                record_hashes(level, items, descents, plan);
+                self.descend(level, items, descents, plan);
+            });
+            return plan;
+        };
+        let vectors = self.load_vectors(level, items);
+        let (routed_rows, mut rows) = (router.route_rows(self.tree, &vectors), 0..);
+        self.plan_vectors(
+            level,
+            (items, &vectors),
+            &mut plan,
+            |items, descents, plan| {
+                for (descent, row) in descents.iter_mut().zip(&mut rows) {
+                    descent.lists.reset(f32::INFINITY);
+                    let lists = routed_rows.iter_lists(row);
+                    (lists.filter(|&list| self.live_lists.contains(list)))
+                        .for_each(|list| descent.lists.push(0.0, list));
+                    self.tree.layers[level].prefetch_headers(descent.lists.get_items());
                 }
-                descent.start_for_level(
-                    self.tree,
-                    level,
-                    Some(self.get_band(level, item, descent)),
-                );
-            }
-            let is_long_row = level == 0 && self.tree.get_dimension() >= MIN_LONG_DIMENSION;
-            let list_count = if is_long_row {
-                LONG_LIST_BEAM
-            } else {
-                LIST_BEAM
-            };
-            let list_count = list_count + TRAINING_BEAM_INCREASE * usize::from(self.is_training);
-            let beam = [list_count, self.get_parent_count(level)];
-            Descent::find_lists(descents, self.tree, level, beam);
-            for (&(item, _), descent) in items.iter().zip(descents) {
-                if !self.retain_live_lists(level, item, beam, descent) {
-                    plan.unplaced_items.push((
-                        Destination::NewList(self.get_band(level, item, descent)),
-                        item,
-                    ));
+                record_hashes(level, items, descents, plan);
+                for (item, descent) in items.chunks(1).zip(descents.chunks_mut(1)) {
+                    if descent[0].lists.get_items().is_empty() {
+                        self.descend(level, item, descent, plan);
+                    }
                 }
-            }
-        });
+            },
+        );
         plan
+    }
+
+    /// Leaves in `descents` the live lists of the whole layer that are nearest to `items`.
+    fn descend(
+        &self,
+        level: usize,
+        items: &[PlacedItem],
+        descents: &mut [Descent],
+        plan: &mut Plan,
+    ) {
+        for (&(item, _), descent) in items.iter().zip(&mut *descents) {
+            descent.start_for_level(self.tree, level, Some(self.get_band(level, item, descent)));
+        }
+        let is_long_row = level == 0 && self.tree.get_dimension() >= MIN_LONG_DIMENSION;
+        let list_count = if is_long_row {
+            LONG_LIST_BEAM
+        } else {
+            LIST_BEAM
+        };
+        let list_count = list_count + TRAINING_BEAM_INCREASE * usize::from(self.is_training);
+        let beam = [list_count, self.get_parent_count(level)];
+        Descent::find_lists(descents, self.tree, level, beam);
+        for (&(item, _), descent) in items.iter().zip(descents) {
+            if !self.retain_live_lists(level, item, beam, descent) {
+                let destination = Destination::NewList(self.get_band(level, item, descent));
+                plan.unplaced_items.push((destination, item));
+            }
+        }
     }
 
     /// Leaves in `descent` the live lists near `list`, which has `centroid`.
@@ -186,57 +233,49 @@ impl Planner<'_> {
         plan: &mut Plan,
         find_lists: impl Fn(&[PlacedItem], &mut [Descent], &mut Plan),
     ) {
+        for items in items.chunks(16 * BATCH_LENGTH) {
+            let vectors = &self.load_vectors(level, items);
+            self.plan_vectors(level, (items, vectors), plan, &find_lists);
+        }
+    }
+
+    fn load_vectors(&self, level: usize, items: &[PlacedItem]) -> Vec<f32> {
+        let numbers = Vec::from_iter(items.iter().map(|item| item.0));
+        RegionVectors::load_vectors(self.known_vectors, self.tree, self.vectors, level, &numbers)
+    }
+
+    /// Does the same as [`Self::plan_items`] for `items` with the consecutive `vectors`.
+    fn plan_vectors(
+        &self,
+        level: usize,
+        (items, vectors): (&[PlacedItem], &[f32]),
+        plan: &mut Plan,
+        mut find_lists: impl FnMut(&[PlacedItem], &mut [Descent], &mut Plan),
+    ) {
         let (layer, dimension) = (&self.tree.layers[level], self.tree.get_dimension());
         plan.placements.reserve(2 * items.len());
         plan.words
             .reserve(2 * items.len() * layer.format.get_word_count());
+        let batches = (items.chunks(BATCH_LENGTH)).zip(vectors.chunks(BATCH_LENGTH * dimension));
         SCRATCH.with_borrow_mut(|scratch| {
-            for items in items.chunks(16 * BATCH_LENGTH) {
-                let numbers = Vec::from_iter(items.iter().map(|item| item.0));
-                let vectors = RegionVectors::load_vectors(
-                    self.known_vectors,
-                    self.tree,
-                    self.vectors,
-                    level,
-                    &numbers,
-                );
-                for (items, vectors) in items
-                    .chunks(BATCH_LENGTH)
-                    .zip(vectors.chunks(BATCH_LENGTH * dimension))
+            for (items, vectors) in batches {
+                let descents = &mut scratch.descents[..items.len()];
+                for (descent, vector) in descents.iter_mut().zip(vectors.chunks(dimension)) {
+                    (descent.scanner).set_query(self.tree, vector, Scoring::SquaredDistance);
+                }
+                find_lists(items, descents, plan);
+                let start = plan.placements.len();
+                let mut placed_vectors = ArrayVec::<_, { 2 * BATCH_LENGTH }>::new();
+                for ((&item, descent), vector) in
+                    items.iter().zip(descents).zip(vectors.chunks(dimension))
                 {
-                    let descents = &mut scratch.descents[..items.len()];
-                    for (descent, vector) in descents.iter_mut().zip(vectors.chunks(dimension)) {
-                        descent
-                            .scanner
-                            .set_query(self.tree, vector, Scoring::SquaredDistance);
-                    }
-                    find_lists(items, descents, plan);
-                    let start = plan.placements.len();
-                    let mut placed_vectors = ArrayVec::<_, { 2 * BATCH_LENGTH }>::new();
-                    for ((&item, descent), vector) in
-                        items.iter().zip(descents).zip(vectors.chunks(dimension))
-                    {
-                        self.plan_entries(
-                            level,
-                            item,
-                            descent,
-                            &mut scratch.quantized_centroid,
-                            plan,
-                        );
-                        placed_vectors.extend(std::iter::repeat_n(
-                            vector,
-                            plan.placements.len() - start - placed_vectors.len(),
-                        ));
-                    }
-                    for (placement, vector) in plan.placements[start..].iter().zip(placed_vectors) {
-                        let centroid = layer.get_centroid(placement.list);
-                        scratch.residual.encode_list_entry(
-                            layer.format,
-                            vector,
-                            centroid,
-                            &mut plan.words,
-                        );
-                    }
+                    self.plan_entries(level, item, descent, &mut scratch.quantized_centroid, plan);
+                    let entry_count = plan.placements.len() - start - placed_vectors.len();
+                    placed_vectors.extend(std::iter::repeat_n(vector, entry_count));
+                }
+                for (placement, vector) in plan.placements[start..].iter().zip(placed_vectors) {
+                    let (centroid, words) = (layer.get_centroid(placement.list), &mut plan.words);
+                    (scratch.residual).encode_list_entry(layer.format, vector, centroid, words);
                 }
             }
         });
@@ -374,6 +413,7 @@ impl<'a> Writer<'a> {
             tree: self.tree,
             vectors: self.context.vectors,
             known_vectors: &[],
+            router: None,
             live_lists,
             is_training: !self.state.layers[level].training.draining_lists.is_empty(),
         }
@@ -382,14 +422,17 @@ impl<'a> Writer<'a> {
     /// Moves the entries of the distinct `items` to their best lists, and returns those that did not
     /// fit. With a thread pool, each plan is applied while the later ones are computed.
     pub fn place_items(&mut self, level: usize, items: &[u32], are_new: bool) -> Vec<Overflow> {
+        let routed_length = self.choose_routed_length(level, items.len(), are_new);
+        let router = routed_length.and_then(|_| self.take_router());
         let state = &self.state.layers[level];
         let items = Vec::from_iter(items.iter().map(|&item| (item, state.get_locations(item))));
         // Centroids come in small batches, which would otherwise leave most threads idle.
-        let plan_length = (items.len() / 64).clamp(BATCH_LENGTH, 128);
+        let plan_length = (routed_length.filter(|_| router.is_some()))
+            .unwrap_or((items.len() / 64).clamp(BATCH_LENGTH, 128));
         let Some(pool) = self
             .context
             .thread_pool
-            .filter(|_| items.len() > plan_length)
+            .filter(|_| items.len() > plan_length || router.is_some())
         else {
             let planner = Planner {
                 known_vectors: &state.training.draining_vectors,
@@ -402,6 +445,7 @@ impl<'a> Writer<'a> {
         let known_vectors = std::mem::take(&mut self.state.layers[level].training.draining_vectors);
         let planner = &Planner {
             known_vectors: &known_vectors,
+            router: router.as_ref(),
             ..self.create_planner(level, &live_lists)
         };
         let overflow = pool.in_place_scope_fifo(|scope| {
@@ -418,7 +462,24 @@ impl<'a> Writer<'a> {
                 .collect()
         });
         self.state.layers[level].training.draining_vectors = known_vectors;
+        self.state.bulk.router = router.or(self.state.bulk.router.take());
         overflow
+    }
+
+    /// Returns the items of one plan if a router would find the lists of `item_count` faster.
+    fn choose_routed_length(
+        &self,
+        level: usize,
+        item_count: usize,
+        are_new: bool,
+    ) -> Option<usize> {
+        let thread_count = self.context.thread_pool?.current_num_threads();
+        let length = (item_count / (PLANS_PER_THREAD * thread_count))
+            .clamp(MIN_ROUTED_LENGTH, MAX_ROUTED_LENGTH);
+        // Rows that move come from adjacent lists, and visit the same groups.
+        let shares_groups =
+            !are_new || length * MAX_GROUPS_PER_ROUTED_ROW >= self.state.layers[1].lists.len();
+        (level == 0 && item_count >= MIN_ROUTED_LENGTH && shares_groups).then_some(length)
     }
 
     /// Returns whether the rows of `list` form a topic that no other list represents. They would each

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use tidegate_kernels::{AtomicLine, Centroid, LANE_COUNT, Residual};
 
-use super::clustering::Vectors;
+use super::clustering::{MIN_CLUSTER_SIZE, Vectors};
 use super::layer::{Band, Layer, Location};
 use super::placement::{Destination, Overflow};
 use super::position_set::PositionSet;
@@ -46,6 +46,8 @@ pub(super) struct ListImage {
     capacity: usize,
     /// Its share of [`ListState::new_entry_count`] of the list that it replaces.
     new_entry_count: u16,
+    /// See [`LayerState::revealing_lists`].
+    pub reveals_rows: bool,
     pub members: Vec<Member>,
     pub words: Vec<u32>,
     squared_norms: Vec<f32>,
@@ -59,10 +61,17 @@ impl ListImage {
             band,
             capacity,
             new_entry_count: 0,
+            reveals_rows: false,
             members: Vec::new(),
             words: Vec::new(),
             squared_norms: Vec::new(),
         }
+    }
+
+    /// Creates an empty list that will be the nearest one of `row_count` rows.
+    pub fn for_rows(band: Band, centroid: Vec<f32>, row_count: usize) -> Self {
+        // The number of secondary entries varies widely, and a list's blocks rarely shrink.
+        Self::new(band, centroid, row_count * 3 / 2)
     }
 
     /// Fills the unused `list` and `blocks` of `layer`.
@@ -101,6 +110,10 @@ impl ListImage {
         };
         state.lists[list as usize].reset_min_size();
         state.live_lists.insert(list);
+        match self.reveals_rows {
+            true => state.revealing_lists.insert(list),
+            false => state.revealing_lists.remove(list),
+        };
         state.entry_count += self.members.len();
     }
 }
@@ -209,6 +222,7 @@ impl Writer<'_> {
             0,
         );
         layer.get_centroid(list).read(&mut image.centroid);
+        image.reveals_rows = self.state.layers[level].revealing_lists.contains(list);
         image.members = self.get_members(level, list);
         for &(_, location) in &image.members {
             layer.read_entry(layer.locate_entry(location), &mut words);
@@ -308,7 +322,12 @@ impl Writer<'_> {
             };
             let mean = vectors.compute_weighted_mean(&cluster, get_weight);
             let centroid = vectors.round_centroid(&cluster, mean);
-            let image = self.encode_list(level, rebuild.band, centroid, entries);
+            let mut image = self.encode_list(level, rebuild.band, centroid, entries);
+            let reveals_rows = |&(item, _): &Member| {
+                level == 0 || self.state.layers[level - 1].revealing_lists.contains(item)
+            };
+            image.reveals_rows =
+                cluster.len() < MIN_CLUSTER_SIZE && image.members.iter().any(reveals_rows);
             for (&(item, source), &squared_norm) in image.members.iter().zip(&image.squared_norms) {
                 let tolerance = if level == 0 {
                     ROW_DISPLACEMENT_RATIO
@@ -456,6 +475,7 @@ impl Writer<'_> {
             }
         }
         self.state.image.record_new_lists(level, &lists);
+        (lists.iter()).for_each(|&list| self.invalidate_route(level, list));
         lists
     }
 }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use super::clustering::Vectors;
+use super::clustering::{MIN_CLUSTER_SIZE, Vectors};
 use super::kmeans::{CHUNK_LENGTH, KMeans};
 use super::layer::Band;
 use super::parallel::fill_chunks;
@@ -20,8 +20,6 @@ const STEP_LIST_COUNT: usize = 2;
 /// largest, which moves centroids from shrinking topics to growing ones.
 const MAX_KEPT_CLUSTER_FRACTION: f32 = 0.8;
 
-/// A centroid that attracts fewer items is dropped.
-const MIN_CLUSTER_SIZE: usize = 6;
 /// The result of k-means is discarded if it has a lower share of the clusters.
 const MIN_REFINED_CLUSTER_FRACTION: f32 = 0.75;
 
@@ -169,9 +167,12 @@ impl RegionClustering {
         }
         let create_image = |members: &Vec<usize>| {
             let centroid = vectors.round_centroid(members, vectors.compute_mean(members));
-            // The number of secondary entries varies widely, and a list's blocks rarely shrink.
-            let capacity = members.len() * self.get_entries_per_item() * 3 / 4;
-            ListImage::new(self.band, centroid, capacity)
+            let mut image = match self.level {
+                0 => ListImage::for_rows(self.band, centroid, members.len()),
+                _ => ListImage::new(self.band, centroid, members.len() * 3 / 4),
+            };
+            image.reveals_rows = members.len() < MIN_CLUSTER_SIZE;
+            image
         };
         let images = writer.map_chunks(&clusters, 4, |chunk| {
             Vec::from_iter(chunk.iter().map(create_image))

@@ -19,7 +19,7 @@ const SCANNED_GROUP_COUNT: usize = 18;
 const MIN_GROUP_SIZE: usize = 24;
 const MAX_GROUP_SIZE: usize = 48;
 /// The mean entries of a list of any higher layer.
-const UPPER_LIST_SIZE: usize = 64;
+pub(super) const UPPER_LIST_SIZE: usize = 64;
 
 /// A region is retrained once it has this many times the entries that training gave it.
 const MAX_GROWTH: f32 = 1.8;
@@ -30,15 +30,19 @@ const MAX_GROWTH: f32 = 1.8;
 const MIN_DRIFT_RATIO: f32 = 2.7;
 const DRIFT_SAMPLE_LIST_COUNT: usize = 4;
 
+/// Returns the mean lists of a group after training, in a tree with `list_count` lists of rows.
+pub(super) fn choose_group_size(list_count: usize) -> usize {
+    let size = (list_count / SCANNED_GROUP_COUNT).isqrt();
+    size.clamp(MIN_GROUP_SIZE, MAX_GROUP_SIZE)
+}
+
 impl Writer<'_> {
     /// Returns the mean entries of a list in `level` after training.
     pub fn get_target_size(&self, level: usize) -> usize {
         match (level, self.tree.get_dimension()) {
             (0, ..MIN_LONG_DIMENSION) => ROW_LIST_SIZE,
             (0, _) => LONG_ROW_LIST_SIZE,
-            (1, _) => (self.state.layers[1].entry_count / SCANNED_GROUP_COUNT)
-                .isqrt()
-                .clamp(MIN_GROUP_SIZE, MAX_GROUP_SIZE),
+            (1, _) => choose_group_size(self.state.layers[1].entry_count),
             _ => UPPER_LIST_SIZE,
         }
     }

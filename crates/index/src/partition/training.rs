@@ -14,6 +14,7 @@ use std::num::NonZeroU16;
 use rustc_hash::FxHashSet;
 
 use super::parallel::fill_chunks;
+use super::rebuild::ListImage;
 use super::region_clustering::RegionClustering;
 use super::region_vectors::RegionVectors;
 use super::tree::LEVEL_COUNT;
@@ -63,6 +64,9 @@ pub(super) struct LayerTraining {
     /// The vectors of the draining lists.
     pub draining_vectors: Vec<RegionVectors>,
     trained_sizes: Vec<Option<NonZeroU16>>,
+    /// Present if the incomplete lists are those of an [area](super::bulk): their share of the size
+    /// that they were trained for.
+    pub area_size_fraction: Option<f32>,
 }
 
 impl LayerTraining {
@@ -71,6 +75,11 @@ impl LayerTraining {
         self.trained_sizes
             .get(list as usize)?
             .map(|size| size.get().into())
+    }
+
+    fn set_trained_size(&mut self, list: u32, size: u16) {
+        grow_to_index(&mut self.trained_sizes, list as usize, None);
+        self.trained_sizes[list as usize] = NonZeroU16::new(size);
     }
 
     /// Forgets the vectors of removed rows, whose slots can be reused.
@@ -131,6 +140,7 @@ impl Writer<'_> {
             self.drain_lists(level)
                 .or_else(|| self.complete_lists(level))
                 .or_else(|| self.cluster_regions(level))
+                .or_else(|| (level == 0).then(|| self.train_area()).flatten())
                 .or_else(|| self.review_regions(level))
         })
     }
@@ -175,30 +185,38 @@ impl Writer<'_> {
         let images = clusterings
             .iter_mut()
             .filter_map(|clustering| clustering.images.take());
-        let new_lists = self.add_lists(level, &Vec::from_iter(images.flatten()));
+        let images = Vec::from_iter(images.flatten());
+        let old_lists = clusterings.iter().flat_map(|clustering| &clustering.lists);
+        self.start_draining(level, &Vec::from_iter(old_lists.copied()), &images);
+        let training = &mut self.state.layers[level].training;
+        let vectors = clusterings.into_iter().map(|clustering| clustering.vectors);
+        (training.draining_vectors, training.area_size_fraction) = (vectors.collect(), None);
+        Some(CLUSTERING_STEP_COST * self.context.thread_pool.map_or(1, |_| images.len()))
+    }
+
+    /// Adds the empty lists `images`, and makes `old_lists` stop taking entries.
+    pub fn start_draining(&mut self, level: usize, old_lists: &[u32], images: &[ListImage]) {
+        let new_lists = self.add_lists(level, images);
         let state = &mut self.state.layers[level];
         // An old list may have been split or merged during the clustering, and its number reused.
-        let old_lists = clusterings.iter().flat_map(|clustering| &clustering.lists);
         let new_list_set = FxHashSet::from_iter(&new_lists);
-        let old_lists = old_lists
-            .filter(|&list| !new_list_set.contains(list) && state.live_lists.remove(*list));
-        state.training.draining_lists.extend(old_lists);
+        let old_lists = (old_lists.iter().copied())
+            .filter(|list| !new_list_set.contains(list) && state.live_lists.remove(*list));
+        let old_lists = Vec::from_iter(old_lists);
         // The entries that arrived during the clustering count as growth of the new lists.
-        let old_states = state
-            .training
-            .draining_lists
-            .iter()
-            .map(|&list| &state.lists[list as usize]);
-        let late_count: usize = old_states
-            .map(|list| usize::from(list.new_entry_count))
-            .sum();
+        let count_new_entries = |&list: &u32| state.lists[list as usize].new_entry_count as usize;
+        let late_count: usize = old_lists.iter().map(count_new_entries).sum();
         for &list in &new_lists {
             state.lists[list as usize].new_entry_count = (late_count / new_lists.len()) as u16;
         }
+        state.training.draining_lists.extend(&old_lists);
         state.training.incomplete_lists.extend(&new_lists);
-        let vectors = clusterings.into_iter().map(|clustering| clustering.vectors);
-        state.training.draining_vectors = vectors.collect();
-        Some(CLUSTERING_STEP_COST * self.context.thread_pool.map_or(1, |_| new_lists.len()))
+        if level == 0 {
+            for list in old_lists {
+                (self.state.layers[1].iter_locations(list))
+                    .for_each(|parent| self.invalidate_route(1, parent.get_list()));
+            }
+        }
     }
 
     /// Returns distinct regions that have requested a review and have enough new entries for one.
@@ -248,7 +266,10 @@ impl Writer<'_> {
         level: usize,
         get_queue: fn(&mut LayerTraining) -> &mut VecDeque<u32>,
     ) -> Option<Vec<u32>> {
-        let max_count = STEP_ENTRY_COUNT * self.get_step_scale();
+        // The batches of a router are longer than those of a descent.
+        let is_routed =
+            level == 0 && self.context.thread_pool.is_some() && self.state.bulk.router.is_some();
+        let max_count = STEP_ENTRY_COUNT * self.get_step_scale() * if is_routed { 3 } else { 1 };
         let (state, mut lists, mut entry_count) = (&mut self.state.layers[level], Vec::new(), 0);
         while entry_count < max_count
             && let Some(list) = get_queue(&mut state.training).pop_front()
@@ -277,19 +298,31 @@ impl Writer<'_> {
     fn complete_lists(&mut self, level: usize) -> Option<usize> {
         let mut lists = self.take_step_lists(level, |training| &mut training.incomplete_lists)?;
         lists.retain(|&list| self.state.layers[level].live_lists.contains(list));
-        self.move_nearby_items(level, &lists);
+        let area_size_fraction = self.state.layers[level].training.area_size_fraction;
+        // Few rows outside an area would move, and they soon have their own turn.
+        if area_size_fraction.is_none() {
+            self.move_nearby_items(level, &lists);
+        }
         let state = &mut self.state.layers[level];
         for &list in &lists {
             state.accept_size(list);
-            let sizes = &mut state.training.trained_sizes;
-            grow_to_index(sizes, list as usize, None);
-            let ListState {
-                size,
-                new_entry_count,
-                ..
-            } = state.lists[list as usize];
-            sizes[list as usize] = NonZeroU16::new(size.saturating_sub(new_entry_count));
+            let list_state = state.lists[list as usize];
+            let size = list_state.size.saturating_sub(list_state.new_entry_count);
+            let size = f32::from(size) / area_size_fraction.unwrap_or(1.0);
+            state.training.set_trained_size(list, size as u16);
         }
         Some(self.count_entries(level, &lists) / 8)
+    }
+
+    /// Treats the lists of rows as trained for their present entries, unless a build left them too long.
+    pub fn accept_built_sizes(&mut self) {
+        let (max_size, state) = (2 * self.get_target_size(0), &mut self.state.layers[0]);
+        for list in state.live_lists.iter() {
+            let list_state = &mut state.lists[list as usize];
+            if list_state.get_size() <= max_size {
+                list_state.new_entry_count = 0;
+                state.training.set_trained_size(list, list_state.size);
+            }
+        }
     }
 }

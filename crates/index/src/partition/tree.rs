@@ -98,6 +98,21 @@ impl Tree {
         self.rotation.rotate(&scaled, rotated);
     }
 
+    /// Returns the centroids of the `lists` of `level`, one after another.
+    pub fn load_centroids(&self, level: usize, lists: &[u32]) -> Vec<f32> {
+        let mut centroids = vec![0.0; lists.len() * self.get_dimension()];
+        self.read_centroids(level, lists, &mut centroids);
+        centroids
+    }
+
+    fn read_centroids(&self, level: usize, lists: &[u32], centroids: &mut [f32]) {
+        let get_centroid = |&list: &u32| self.layers[level].get_centroid(list);
+        (lists.iter()).for_each(|list| prefetch(get_centroid(list).lines));
+        for (output, list) in centroids.chunks_exact_mut(self.get_dimension()).zip(lists) {
+            get_centroid(list).read(output);
+        }
+    }
+
     /// Returns the rotated vectors of the `items` of `level`, one after another.
     pub fn load_vectors(&self, source: &dyn VectorSource, level: usize, items: &[u32]) -> Vec<f32> {
         let mut vectors = vec![0.0; items.len() * self.get_dimension()];
@@ -113,17 +128,10 @@ impl Tree {
         items: &[u32],
         vectors: &mut [f32],
     ) {
-        let outputs = vectors.chunks_exact_mut(self.get_dimension());
         if level > 0 {
-            let layer = &self.layers[level - 1];
-            items
-                .iter()
-                .for_each(|&list| prefetch(layer.get_centroid(list).lines));
-            outputs
-                .zip(items)
-                .for_each(|(output, &list)| layer.get_centroid(list).read(output));
-            return;
+            return self.read_centroids(level - 1, items, vectors);
         }
+        let outputs = vectors.chunks_exact_mut(self.get_dimension());
         let (mut normalized, mut outputs) = (Vec::new(), outputs.zip(items));
         source.read_vectors(Slot::from_numbers(items), &mut |vector| {
             let (output, &slot) = outputs.next().expect("each item has an output");

@@ -12,6 +12,7 @@ use tidegate_kernels::prefetch;
 use tidegate_store::Slot;
 
 use super::block_allocator::BlockAllocator;
+use super::bulk::BulkState;
 use super::chunked_vec::ChunkedVec;
 use super::copies::{COPY_SET_FLAG, CopyState};
 use super::exact_matches::SlotHashes;
@@ -78,6 +79,9 @@ pub(super) struct LayerState {
     pub lists: Vec<ListState>,
     /// The lists that accept entries, as opposed to being replaced or unused.
     pub live_lists: BitSet<u32>,
+    /// The lists whose centroids are means of so few rows that they reveal them. Those are not saved,
+    /// so a purge need not know which rows a centroid came from. A load inserts their items again.
+    pub revealing_lists: BitSet<u32>,
     pub unused_lists: BTreeSet<u32>,
     pub allocator: BlockAllocator,
     /// Lists to merge.
@@ -172,6 +176,7 @@ pub(super) struct WriterState {
     pub slot_hashes: SlotHashes,
     pub copies: CopyState,
     pub image: ImageState,
+    pub bulk: BulkState,
     pub deferred_steps: DeferredSteps<DeferredStep>,
     /// The entries that training may visit before the next insert. Negative after a long step.
     pub visit_budget: isize,
@@ -215,6 +220,7 @@ impl Generation {
         layer_bytes.sum::<usize>()
             + self.state.slot_hashes.get_memory_bytes()
             + self.state.copies.get_memory_bytes()
+            + self.state.bulk.get_memory_bytes()
             + self.tree.get_memory_bytes()
     }
 }
@@ -302,6 +308,8 @@ impl Writer<'_> {
         while let Some(batch) = self.take_batch(0, &mut slots) {
             let overflow = self.place_items(0, batch, true);
             self.split_lists(0, overflow);
+            let is_parallel = self.context.thread_pool.is_some();
+            self.state.bulk.record_insertion(batch.len(), is_parallel);
             self.train_after_insert(batch.len());
         }
     }
@@ -344,6 +352,7 @@ impl Writer<'_> {
             }
             self.state.copies.get_item(item)
         } else {
+            self.invalidate_route(level, list);
             item
         };
         layer.set_entry(layer.locate_entry(location), stored_item, words);
@@ -373,6 +382,7 @@ impl Writer<'_> {
     pub fn retire_entry(&mut self, level: usize, location: Location) {
         // Rows that move do not trigger a merge, which could move them back without end.
         self.decrease_size(level, location.get_list(), level > 0);
+        self.invalidate_route(level, location.get_list());
         self.state.layers[level].lists[location.get_list() as usize].retired_count += 1;
         self.state
             .deferred_steps
@@ -418,6 +428,7 @@ impl Writer<'_> {
     /// Removes those of `slots` that the tree holds.
     pub fn remove_rows(&mut self, slots: &[u32]) {
         self.record_peak_sizes();
+        self.state.bulk.record_removal(slots.len());
         self.state.layers[0].training.forget_rows(slots);
         for slots in slots.chunks(32) {
             for &slot in slots {

@@ -18,8 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// While searches are served, the tails must not fill during another index's batch.
 const SERVING_BATCH_DURATION: Duration = Duration::from_millis(30);
 const CATCH_UP_BATCH_DURATION: Duration = Duration::from_millis(200);
-/// From this backlog, a collection's watermark waits for many batches, whatever their size.
-const MIN_BULK_LOAD_ROWS: usize = 65_536;
+/// This backlog exceeds any tail, so the collection's watermark waits, whatever the size of a batch.
+const MIN_BULK_LOAD_ROWS: usize = 16_384;
 /// Removal may take this long in a step, or else as long as insertion took.
 const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 

@@ -25,6 +25,8 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
 const MAX_SERIAL_DURATION: Duration = Duration::from_millis(60);
 /// A thread pool that was slower than one thread is not used again for this long.
 const POOL_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// It must have fallen behind by this much, because single batches also pay for a step of training.
+const MAX_POOL_DEFICIT: Duration = Duration::from_millis(300);
 /// The assumed cost of a row until one batch has been timed.
 const INITIAL_ROW_DURATION: Duration = Duration::from_micros(50);
 const MIN_BATCH_LIMIT: usize = 3 * BATCH_ROWS;
@@ -59,6 +61,11 @@ pub(crate) trait DerivedIndex: Send + Sync {
     /// Returns a number that rises with each change, other than of the rows, that is worth a save.
     fn get_revision(&self) -> usize {
         0
+    }
+
+    /// See [`VectorIndex::prepare_build`](crate::vector_index::VectorIndex::prepare_build).
+    fn prepare_build(&self, _slots: &SlotSet, _table: TableView<'_>, _pool: &ThreadPool) -> bool {
+        false
     }
 
     /// Adds rows. Those that preceded the change stream come first, by ascending slot. Later ones
@@ -135,13 +142,23 @@ struct IndexProgress {
     batch_limit: usize,
     /// How long one thread takes to insert a row, averaged over recent batches.
     row_duration: Duration,
-    /// When the thread pool last took longer than that.
+    /// How much longer than that the recent batches of the thread pool took in all.
+    pool_deficit: Duration,
+    /// When that last exceeded its limit.
     pool_starved_at: Option<Instant>,
     waiting_since: Option<Instant>,
     is_maintenance_due: bool,
 }
 
 impl IndexProgress {
+    fn record_parallel_batch(&mut self, row_count: usize, duration: Duration, now: Instant) {
+        let serial_duration = self.row_duration * row_count as u32;
+        self.pool_deficit = (self.pool_deficit + duration).saturating_sub(serial_duration);
+        if self.pool_deficit > MAX_POOL_DEFICIT {
+            (self.pool_deficit, self.pool_starved_at) = (Duration::ZERO, Some(now));
+        }
+    }
+
     /// Returns whether the indexer's thread would clear the tail sooner than a pool of `thread_count`
     /// threads. Searches outrank the pool and each scans the tail, so an overload that starved the
     /// pool would sustain itself. A node that is starved itself answers too few searches to detect that.
@@ -227,6 +244,14 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             self.list_initial_rows(progress, step, start_timestamp);
         }
         let row_count = if let Phase::Building { slots, floor } = &mut progress.phase {
+            let prepare_build = |slots: &SlotSet| {
+                let (table, pool) = (step.table, step.thread_pool);
+                self.structure.prepare_build(slots, table, pool)
+            };
+            if prepare_build(slots) {
+                (self.initial_row_count).store(slots.count_slots(), Ordering::Relaxed);
+                return (Workload::Due, 0);
+            }
             let batch: Vec<Slot> = slots.iter().take(progress.batch_limit).collect();
             for &slot in &batch {
                 slots.remove(slot);
@@ -236,6 +261,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             self.initial_row_count
                 .store(remaining_count, Ordering::Relaxed);
             if remaining_count == 0 {
+                prepare_build(&SlotSet::default());
                 progress.phase = Phase::Streaming;
                 self.backlog.set_floor(floor);
             }
@@ -327,8 +353,8 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         if !is_parallel && slots.len() >= self.structure.get_min_batch_rows() {
             progress.row_duration = (progress.row_duration * 3 + duration / slots.len() as u32) / 4;
         }
-        if is_parallel && duration > progress.row_duration * slots.len() as u32 {
-            progress.pool_starved_at = Some(Instant::now());
+        if is_parallel {
+            progress.record_parallel_batch(slots.len(), duration, Instant::now());
         }
         if slots.len() >= MIN_BATCH_LIMIT {
             let scale = step.batch_duration.div_duration_f32(duration).min(4.0);
@@ -410,6 +436,20 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pool_is_starved_only_once_its_slow_batches_add_up() {
+        let (mut progress, now) = (IndexProgress::default(), Instant::now());
+        progress.row_duration = Duration::from_micros(20);
+        for _ in 0..10 {
+            progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
+            progress.record_parallel_batch(20_000, Duration::from_millis(100), now);
+        }
+        progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
+        assert!(!progress.is_pool_slower(8, now));
+        progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
+        assert!(progress.is_pool_slower(8, now));
+    }
 
     #[test]
     fn a_tail_avoids_a_pool_of_one_thread_and_one_that_was_starved() {

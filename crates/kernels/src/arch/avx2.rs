@@ -5,7 +5,9 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 use half::f16;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query};
+use super::lanes::{
+    ByteProducts, CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query,
+};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -204,5 +206,19 @@ impl CodeSums for Sums {
         }
 
         fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] { cast(self.0) }
+    }
+}
+
+impl ByteProducts for Sums {
+    type Products = [__m256i; 2];
+
+    intrinsic_methods! {
+        fn add_products(sums: [__m256i; 2], line: CodeLine, values: [i8; 4]) -> [__m256i; 2] {
+            let (codes, values): ([__m256i; 2], _) = (cast(line), _mm256_set1_epi32(cast(values)));
+            map_halves!(|half| {
+                let pairs = _mm256_maddubs_epi16(codes[half], values);
+                _mm256_add_epi32(sums[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
+            })
+        }
     }
 }

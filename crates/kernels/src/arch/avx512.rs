@@ -5,7 +5,9 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 use half::f16;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query};
+use super::lanes::{
+    ByteProducts, CodeSums, LANE_COUNT, Lanes, QueryGroup, intrinsic_methods, use_plain_query,
+};
 use crate::AtomicLine;
 use crate::int8::CodeLine;
 
@@ -136,6 +138,17 @@ impl CodeSums for Sums {
         fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] {
             let [low, high] = [_mm512_add_epi32(self.0[0], self.0[2]), _mm512_add_epi32(self.0[1], self.0[3])];
             cast(_mm512_add_epi32(low, _mm512_srai_epi32::<4>(high)))
+        }
+    }
+}
+
+impl ByteProducts for Sums {
+    type Products = __m512i;
+    const MAX_TILE_BLOCK_COUNT: usize = 3;
+
+    intrinsic_methods! {
+        fn add_products(sums: __m512i, line: CodeLine, values: [i8; 4]) -> __m512i {
+            _mm512_dpbusd_epi32(sums, cast(line), _mm512_set1_epi32(cast(values)))
         }
     }
 }

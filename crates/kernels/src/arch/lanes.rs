@@ -5,13 +5,14 @@
 use half::f16;
 
 use crate::AtomicLine;
+use crate::int8::CodeLine;
 
 /// The number of float32 lanes, which is also the number of rows in a block.
 pub const LANE_COUNT: usize = 16;
 
 /// Sixteen float32 values in registers.
 pub(crate) trait Lanes: Copy {
-    type Sums: CodeSums;
+    type Sums: CodeSums + ByteProducts;
     /// The sums for codes of one bit.
     type SignSums: CodeSums;
     /// The sums for codes of two bits.
@@ -86,7 +87,7 @@ pub(crate) trait Lanes: Copy {
 pub(crate) type QueryGroup = [[i8; 4]; 8];
 
 /// Room for a converted query, with one element for each [`QueryGroup`].
-pub(crate) type QueryBuffer = Vec<crate::int8::CodeLine>;
+pub(crate) type QueryBuffer = Vec<CodeLine>;
 
 /// Implements [`CodeSums::prepare_query`] for sums that multiply by the query's own values.
 macro_rules! use_plain_query {
@@ -122,6 +123,22 @@ pub(crate) trait CodeSums: Copy {
     fn add_lines<const BITS: usize>(&mut self, lines: &[AtomicLine; BITS], query: &Self::Query);
 
     fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT];
+}
+
+/// The running dot products of one int8 row with a block of a [`Panel`](crate::Panel).
+pub(crate) trait ByteProducts {
+    /// Sixteen 32-bit sums.
+    type Products: bytemuck::Pod;
+    /// The blocks whose sums for four rows fit in the registers.
+    const MAX_TILE_BLOCK_COUNT: usize = 1;
+
+    #[inline(always)]
+    fn create_products() -> Self::Products {
+        bytemuck::Zeroable::zeroed()
+    }
+
+    /// Adds to each sum the dot product of `values` and four codes of `line`, which are in `0..=127`.
+    fn add_products(sums: Self::Products, line: CodeLine, values: [i8; 4]) -> Self::Products;
 }
 
 /// Calls `$function::<L, ..>`, which must be `#[inline(always)]`, with the [`Lanes`] of `$set`.

@@ -4,7 +4,9 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::lanes::{CodeSums, LANE_COUNT, QueryGroup, intrinsic_methods, use_plain_query};
+use super::lanes::{
+    ByteProducts, CodeSums, LANE_COUNT, QueryGroup, intrinsic_methods, use_plain_query,
+};
 use crate::AtomicLine;
 use crate::code_layout::{TRANSPOSED_POSITIONS, is_transposed};
 use crate::int8::CodeLine;
@@ -68,5 +70,22 @@ impl CodeSums for Sums {
         }
 
         fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] { cast(self.0) }
+    }
+}
+
+impl ByteProducts for Sums {
+    type Products = [int32x4_t; 4];
+
+    intrinsic_methods! {
+        fn add_products(sums: [int32x4_t; 4], line: CodeLine, values: [i8; 4]) -> [int32x4_t; 4] {
+            let (mut sums, quarters): (_, [int8x16_t; 4]) = (sums, cast(line));
+            let values = vreinterpretq_s8_s32(vdupq_n_s32(cast(values)));
+            for (sums, codes) in sums.iter_mut().zip(quarters) {
+                // A pair of products is at most 2 * 127 * 127, which fits in 16 bits.
+                let low = vmull_s8(vget_low_s8(codes), vget_low_s8(values));
+                *sums = vpadalq_s16(*sums, vpaddq_s16(low, vmull_high_s8(codes, values)));
+            }
+            sums
+        }
     }
 }

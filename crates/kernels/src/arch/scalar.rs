@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 
-use super::lanes::{CodeSums, LANE_COUNT, Lanes, QueryGroup, use_plain_query};
+use super::lanes::{ByteProducts, CodeSums, LANE_COUNT, Lanes, QueryGroup, use_plain_query};
 use crate::AtomicLine;
 use crate::code_layout::{TRANSPOSED_POSITIONS, is_transposed};
 use crate::int8::{CodeLine, round_to_integer};
@@ -46,7 +46,7 @@ impl<S> Vector<S> {
     }
 }
 
-impl<S: CodeSums> Lanes for Vector<S> {
+impl<S: CodeSums + ByteProducts> Lanes for Vector<S> {
     type Sums = S;
     type SignSums = S;
     type PairSums = S;
@@ -166,5 +166,17 @@ impl CodeSums for Sums {
     #[inline]
     fn get_totals<const BITS: usize>(self) -> [i32; LANE_COUNT] {
         self.0
+    }
+}
+
+impl ByteProducts for Sums {
+    type Products = [i32; LANE_COUNT];
+
+    #[inline]
+    fn add_products(sums: Self::Products, line: CodeLine, values: [i8; 4]) -> Self::Products {
+        from_fn(|lane| {
+            let multiply = |byte| i32::from(line.0[4 * lane + byte]) * i32::from(values[byte]);
+            sums[lane] + (0..4).map(multiply).sum::<i32>()
+        })
     }
 }

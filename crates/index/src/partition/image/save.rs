@@ -89,12 +89,13 @@ impl PartBuilder {
         }
     }
 
-    /// Adds `list` and gives it an id, unless it has been replaced.
+    /// Adds `list` and gives it an id, unless it has been replaced or would reveal rows.
     fn add_list(&mut self, generation: &mut Generation, level: usize, list: u32) {
         let (tree, state) = (&generation.tree, &generation.state);
         let layer_state = &state.layers[level];
-        if !layer_state.live_lists.contains(list)
-            && !layer_state.training.draining_lists.contains(&list)
+        if layer_state.revealing_lists.contains(list)
+            || !layer_state.live_lists.contains(list)
+                && !layer_state.training.draining_lists.contains(&list)
         {
             return;
         }

@@ -185,3 +185,32 @@ fn saves_and_purges_leave_no_entry_of_an_expired_row() {
         .unwrap();
     assert!(list_entries(&loaded) == expected);
 }
+
+#[test]
+fn no_saved_centroid_is_a_copy_of_a_row() {
+    // Under `dot`, the long vector is alone in its band.
+    for metric in [Metric::Cosine, Metric::Dot] {
+        let mut rows = generate_data(64, 3_000, |_, _| {}).0;
+        let vector = Vec::from_iter((0..64).map(|index| [20.0, -20.0][index % 3 % 2]));
+        rows[..100].fill(vector);
+        let mut fixture = Fixture::<PartitionIndex>::build(metric, rows);
+        let image = MemoryImage::from_index(&fixture.index);
+        fixture.index = PartitionIndex::new(64, metric);
+        let slots = list_slots(0..3_000);
+        let slot_map = [&[Slot::NONE; 100], &slots[100..]].concat();
+        (image.load_index(&fixture.index, &slot_map, &fixture.vectors)).unwrap();
+        fixture.hide(&slots[..100]);
+        fixture.assert_structure();
+
+        let tree = fixture.index.tree.load();
+        let vector = tree.load_vectors(&fixture.vectors, 0, &[0]);
+        let query = tidegate_kernels::ExactQuery::new(Metric::Cosine, &vector);
+        for (level, layer) in tree.layers.iter().enumerate() {
+            let lists = Vec::from_iter(0..layer.get_list_count());
+            for centroid in tree.load_centroids(level, &lists).chunks(64) {
+                let cosine = -query.compute_distance(centroid);
+                assert!(cosine < 0.7, "{metric:?}, level {level}: cosine {cosine}");
+            }
+        }
+    }
+}
