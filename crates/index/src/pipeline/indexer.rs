@@ -94,6 +94,7 @@ fn run_step(
                 CATCH_UP_BATCH_DURATION
             },
             thread_pool,
+            context: &engine.context,
         };
         let advance_all = |set| {
             indexes

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tidegate_core::Timestamp;
-use tidegate_scheduler::run_with_pool;
+use tidegate_scheduler::{WorkClass, run_with_pool};
 use tidegate_store::{Slot, TableView};
 
 use super::backlog::Backlog;
 use crate::checkpoint::ImageFiles;
 use crate::checkpoint::parts::{ImageReader, ImageWriter};
+use crate::context::EngineContext;
 use crate::image::Part;
 use crate::slot_set::SlotSet;
 
@@ -23,6 +24,9 @@ pub(crate) const BATCH_ROWS: usize = 256;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
 /// The thread pool costs extra CPU, so it takes only batches that one thread would need this long for.
 const MAX_SERIAL_DURATION: Duration = Duration::from_millis(60);
+/// The [tail pool](EngineContext::get_tail_pool) takes a backlog from this duration, up to this many tails.
+const MAX_SERIAL_TAIL_DURATION: Duration = Duration::from_millis(10);
+const MAX_TAIL_POOL_TAIL_COUNT: usize = 2;
 /// A thread pool that was slower than one thread is not used again for this long.
 const POOL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// It must have fallen behind by this much, because single batches also pay for a step of training.
@@ -118,6 +122,7 @@ pub(crate) struct Step<'a> {
     /// Batches are sized to take this long, so that one index does not starve the others.
     pub batch_duration: Duration,
     pub thread_pool: &'a ThreadPool,
+    pub context: &'a EngineContext,
 }
 
 /// A main structure, its backlog, and the record of which slots it holds.
@@ -339,18 +344,23 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             return;
         }
         let start_time = Instant::now();
-        let is_parallel = self.is_parallel(slots.len(), progress, step.thread_pool);
+        let tail_pool = (self.needs_tail_pool(slots.len(), progress, step.thread_pool))
+            .then(|| step.context.get_tail_pool())
+            .flatten();
+        let is_parallel =
+            tail_pool.is_none() && self.is_parallel(slots.len(), progress, step.thread_pool);
         let insert = |thread_pool| self.structure.insert(slots, step.table, thread_pool);
         match is_parallel {
             true => run_with_pool(step.thread_pool, || insert(Some(step.thread_pool))),
-            false => insert(None),
+            false => insert(tail_pool),
         }
         progress.indexed_slots.extend(slots.iter().copied());
         self.image.record_insertion(slots);
         progress.waiting_since = None;
         progress.is_maintenance_due = true;
         let duration = start_time.elapsed();
-        if !is_parallel && slots.len() >= self.structure.get_min_batch_rows() {
+        if !is_parallel && tail_pool.is_none() && slots.len() >= self.structure.get_min_batch_rows()
+        {
             progress.row_duration = (progress.row_duration * 3 + duration / slots.len() as u32) / 4;
         }
         if is_parallel {
@@ -361,6 +371,22 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             progress.batch_limit =
                 ((slots.len() as f32 * scale) as usize).clamp(MIN_BATCH_LIMIT, MAX_BATCH_ROWS);
         }
+    }
+
+    /// Returns whether a batch of `row_count` rows lags, but `thread_pool` is too starved or too large for it.
+    fn needs_tail_pool(
+        &self,
+        row_count: usize,
+        progress: &IndexProgress,
+        thread_pool: &ThreadPool,
+    ) -> bool {
+        let pending_count = self.backlog.get_row_count();
+        matches!(progress.phase, Phase::Streaming)
+            && !WorkClass::Maintenance.is_current()
+            && row_count >= BATCH_ROWS
+            && progress.row_duration.mul_f32(pending_count as f32) > MAX_SERIAL_TAIL_DURATION
+            && (pending_count <= MAX_TAIL_POOL_TAIL_COUNT * self.backlog.get_tail_limit()
+                || progress.is_pool_slower(thread_pool.current_num_threads(), Instant::now()))
     }
 
     /// Returns whether a batch of `row_count` rows should use `thread_pool`.

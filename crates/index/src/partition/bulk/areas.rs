@@ -66,9 +66,7 @@ impl Writer<'_> {
         let (state, cost) = (&mut self.state.bulk, get_cost(max_count));
         state.growth_credit = state.growth_credit.clamp(-cost, 2 * cost);
         state.unreviewed_growth = state.unreviewed_growth.max(-cost);
-        if row_count < MIN_ROW_COUNT
-            || state.build.is_some()
-            || state.unreviewed_growth < cost / 4
+        if row_count < MIN_ROW_COUNT || state.build.is_some() || state.unreviewed_growth < cost / 4
         {
             return None;
         }
