@@ -1,16 +1,17 @@
 //! Finds cells in a sample of the rows, and packs them into shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use tidegate_core::{CollectionSettings, Metric};
 use tidegate_index::partition::clustering::Vectors;
-use tidegate_kernels::{CentroidCode, CentroidTable, GroundTruth, Matrix};
+use tidegate_kernels::{CentroidCode, CentroidTable, GroundTruth, Matrix, compute_squared_l2};
 use tidegate_placement::{
     Cell, CellSearch, Histogram, Neighborhoods, Projection, RowShards, ShardDistance, compute_norm,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::packing::{Item, pack_items};
 use crate::LayoutChoices;
@@ -22,6 +23,8 @@ const MAX_CENTROID_VALUES: usize = 2 << 20;
 const MIN_CELLS_PER_SHARD: usize = 8;
 const SAMPLE_ROWS_PER_CELL: usize = 256;
 const MIN_ROWS_PER_CELL: usize = 16;
+/// A layout outlives the deletion of its rows, and a mean of fewer distinct vectors would reveal them.
+const MIN_AVERAGED_ROW_COUNT: usize = 3;
 const ITERATION_COUNT: usize = 24;
 /// A row links its cell to this many of the next nearest ones.
 const LINKS_PER_ROW: usize = 16;
@@ -98,12 +101,13 @@ pub(super) fn train_neighborhoods(
     let mut truth = GroundTruth::new(settings.metric, &queries, neighbor_count as usize);
     truth.add_rows(0, &sample);
 
-    let projection = project_sample(&mut sample, settings);
+    let are_distinct = find_distinct_rows(&sample, dimension);
+    let projection = project_sample(&mut sample, &are_distinct, settings);
     let rows = Vectors {
         values: &sample,
         dimension,
     };
-    let centroids = find_centroids(rows, shard_count as usize);
+    let centroids = find_centroids(rows, &are_distinct, shard_count as usize);
     let table = CentroidTable::new(dimension, centroids.iter());
     let row_cells = assign_cells(&table, rows);
     let items = measure_affinities(&table, centroids.len(), rows, &row_cells);
@@ -298,7 +302,19 @@ fn calibrate_probing(
     probe_count as f32 / neighbor_shards.len() as f32
 }
 
-fn project_sample(sample: &mut [f32], settings: CollectionSettings) -> Projection {
+/// Returns for each row whether no earlier one equals it. The stored means count only those rows.
+fn find_distinct_rows(sample: &[f32], dimension: usize) -> Vec<bool> {
+    let vectors = sample.par_chunks_exact(dimension);
+    let hashes: Vec<_> = (vectors.map(|vector| xxh3_64(bytemuck::cast_slice(vector)))).collect();
+    let mut seen_hashes = HashSet::with_capacity(hashes.len());
+    Vec::from_iter(hashes.into_iter().map(|hash| seen_hashes.insert(hash)))
+}
+
+fn project_sample(
+    sample: &mut [f32],
+    are_distinct: &[bool],
+    settings: CollectionSettings,
+) -> Projection {
     let CollectionSettings {
         dimension, metric, ..
     } = settings;
@@ -308,15 +324,21 @@ fn project_sample(sample: &mut [f32], settings: CollectionSettings) -> Projectio
         .map(compute_norm)
         .fold(0.0, f32::max);
     let mut sums = vec![0.0; dimension];
-    for vector in sample.chunks_exact_mut(dimension) {
+    let distinct_count = are_distinct
+        .iter()
+        .filter(|&&is_distinct| is_distinct)
+        .count();
+    for (vector, &is_distinct) in sample.chunks_exact_mut(dimension).zip(are_distinct) {
         if metric != Metric::L2 {
             tidegate_kernels::normalize(vector);
         }
-        sums.iter_mut()
-            .zip(vector)
-            .for_each(|(sum, value)| *sum += f64::from(*value));
+        if is_distinct && distinct_count >= MIN_AVERAGED_ROW_COUNT {
+            sums.iter_mut()
+                .zip(vector)
+                .for_each(|(sum, value)| *sum += f64::from(*value));
+        }
     }
-    let center: Vec<_> = sums.iter().map(|sum| (sum / row_count) as f32).collect();
+    let center = Vec::from_iter(sums.iter().map(|sum| (sum / distinct_count as f64) as f32));
     let deviations = sample.iter().zip(center.iter().cycle());
     let square_sum: f64 = deviations
         .map(|(value, center)| f64::from(value - center).powi(2))
@@ -334,7 +356,11 @@ fn project_sample(sample: &mut [f32], settings: CollectionSettings) -> Projectio
 }
 
 /// Runs k-means from clusters of equal size.
-fn find_centroids(rows: Vectors<'_>, shard_count: usize) -> Vec<CentroidCode> {
+fn find_centroids(
+    rows: Vectors<'_>,
+    are_distinct: &[bool],
+    shard_count: usize,
+) -> Vec<CentroidCode> {
     let row_count = rows.values.len() / rows.dimension;
     let cell_count = count_cells(shard_count, rows.dimension)
         .min((row_count / MIN_ROWS_PER_CELL).max(MIN_CELLS_PER_SHARD * shard_count));
@@ -362,9 +388,39 @@ fn find_centroids(rows: Vectors<'_>, shard_count: usize) -> Vec<CentroidCode> {
         for (row, cell) in assign_cells(&table, rows).into_iter().enumerate() {
             clusters[cell].push(row);
         }
+        if iteration == ITERATION_COUNT {
+            let candidates = take_rows(initial_count);
+            (clusters.par_iter_mut())
+                .for_each(|members| anonymize_cluster(members, rows, candidates, are_distinct));
+        }
         centroids = compute_centroids(clusters);
     }
+    if centroids.is_empty() {
+        centroids.push(CentroidCode::quantize(&vec![0.0; rows.dimension]));
+    }
     centroids
+}
+
+/// Leaves at least [`MIN_AVERAGED_ROW_COUNT`] distinct rows in `members`, or none. Too few are replaced by the
+/// nearest other `candidates`, which are the first of `rows`.
+fn anonymize_cluster(
+    members: &mut Vec<usize>,
+    rows: Vectors<'_>,
+    candidates: Vectors<'_>,
+    are_distinct: &[bool],
+) {
+    members.retain(|&row| are_distinct[row]);
+    if (1..MIN_AVERAGED_ROW_COUNT).contains(&members.len()) {
+        let mean = rows.compute_mean(members);
+        let others = (0..candidates.values.len() / rows.dimension)
+            .filter(|row| are_distinct[*row] && !members.contains(row));
+        let mut others = Vec::from_iter(others);
+        others.sort_by_cached_key(|&row| compute_squared_l2(rows.get_vector(row), &mean).to_bits());
+        *members = others
+            .get(..MIN_AVERAGED_ROW_COUNT)
+            .unwrap_or_default()
+            .to_vec();
+    }
 }
 
 fn assign_cells(table: &CentroidTable, rows: Vectors<'_>) -> Vec<usize> {
