@@ -21,7 +21,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 ## Indexes
 
-- [Bulk load](decisions/indexes/bulk-load.md)
+- [Building in bulk, and training a load by areas](decisions/indexes/bulk-build.md)
+- [Bulk load](decisions/indexes/bulk-load.md) (superseded)
 - [A search of a cold table scores fewer candidates](decisions/indexes/candidate-reads.md)
 - [Calibrating in small steps](decisions/indexes/continual-calibration.md) (superseded)
 - [Filters that no search has used before](decisions/indexes/filter-codes.md)
@@ -47,7 +48,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A search continues until few misses are predicted](decisions/indexes/predicted-misses.md)
 - [Recall of each kind of search in mixed traffic](decisions/indexes/recall-by-kind-of-search.md)
 - [Recall calibration](decisions/indexes/recall-calibration.md) (superseded)
-- [Training one region at a time](decisions/indexes/regional-training.md)
+- [Training one region at a time](decisions/indexes/regional-training.md) (superseded)
 - [Fewer instructions and cache misses in a search](decisions/indexes/scan-instructions.md)
 - [The cost of a search under the rule of predicted misses](decisions/indexes/search-cost.md)
 - [The cost of a search in the serving process](decisions/indexes/search-in-process.md) (superseded)
@@ -208,7 +209,6 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [The replay over a placeholder silently undid confirmed writes of other rows](bugs/placeholder-replay-drops-confirmed-write.md)
-- [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [31: with one member of three down, a reboot of another stops the cluster](bugs/reboot-with-member-down-stops-majority.md)
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A refilling replica accepts an update of a row that no peer has intact, which blocks the log](bugs/refilling-node-logs-update-of-lost-row.md)
@@ -654,6 +654,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [`purge` failed if a copy of a shard was removed meanwhile](bugs/purge-fails-for-removed-copy.md)
 - [`purge` failed while an index node loaded a copy or had no active layout](bugs/purge-fails-while-copy-loads.md)
 - [`purge` failed while a restarted index node loaded its indexes](bugs/purge-fails-while-indexes-load.md)
+- [A purge leaves centroids that are quantized copies of a deleted vector](bugs/purge-leaves-centroid-of-deleted-row.md)
 - [`purge` left a late duplicate of a write in the logs](bugs/purge-leaves-late-duplicate.md)
 - [A successful purge left deleted rows in a record file](bugs/purge-leaves-records-of-reused-slots.md)
 - [121: a purge succeeded while staged parts kept the deleted rows](bugs/purge-leaves-staged-parts.md)

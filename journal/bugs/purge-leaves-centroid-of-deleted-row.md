@@ -1,6 +1,6 @@
 # Bug: a purge leaves centroids that are quantized copies of a deleted vector
 
-Status: open
+Status: fixed
 
 The manual stated this limit, and a developer (a model) confirmed it on real files. One distant row, or 100 rows with one distant vector, were deleted and purged.
 The signs of all 64 components could still be read from a saved index, in 8-bit codes of the rotated vector, and from the layout in the log node's manifest, in 4-bit codes.
@@ -24,9 +24,14 @@ That includes the periodic ones, about every 40 minutes. Its work grows with all
   A purge would have to wait for that, and would fail without the memory for it.
 - The entries of a list are offsets from its centroid, and the upper layers are trained on those centroids. Replacing the lists that have lost a row would encode most of the index again
   at every purge. Removing the saved index would not suffice, because the next save writes the same centroids.
-- Training without isolated rows would not cover a repeated vector, or the layouts and indexes that exist.
 
-**Workaround.** Run `tidegate shards rebalance`, wait until the new layout has served for a minute, and purge again. That left no copy in any file. A purge within 25 seconds
-still found the old layout stored. Without shards, `tidegate rebuild` and a purge after it has finished left none either.
+**Fix.** No saved index gets a mean of fewer than six distinct vectors, and no layout one of fewer than three, so a purge need not know which rows a centroid came from.
 
-**Test.** `tests/known_bugs/deterministic/purge_leaves_centroid_of_deleted_row.py`.
+- In an index, such means were the first list of each layer and band, which in the upper layers could last forever. They stay in memory, but a save skips them, and a load inserts their items again.
+  A bulk build counts a repeated vector once, and drops smaller clusters.
+- A layout counts a repeated vector once, also in its center. A cell of one or two vectors gets the mean of the three nearest other rows.
+  A minimum of six changed most cells of a small layout, and made a search among 200 rows ask a distant shard.
+
+**Limits.** Centroids of earlier releases stay until a rebuild or a rebalance. A mean still resembles its rows if they are nearly equal, or one is far longer than the rest.
+
+**Tests.** `no_saved_centroid_is_a_copy_of_a_row`, and `tests/known_bugs/fixed/purge_leaves_centroid_of_deleted_row.py`, which fails on 0.4.0.

@@ -1,5 +1,7 @@
 # Bulk load
 
+Status: superseded in part by [bulk-build.md](bulk-build.md)
+
 ## Problem
 
 Three replicas on one 32-core machine indexed 3M × 64 rows at about 230,000 rows/s, against a target of 300,000,

@@ -1,5 +1,7 @@
 # Training one region at a time
 
+Status: superseded in part by [bulk-build.md](bulk-build.md)
+
 This replaces the generations and the float32 centroids of [trained-lists.md](trained-lists.md).
 
 ## Problem
