@@ -36,7 +36,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Grouped searches](decisions/indexes/grouping.md)
 - [Choosing the default index, and comparing it with other libraries](decisions/indexes/index-comparison.md) (superseded)
 - [Short rows under `dot`, tiny vectors, and exact kernel tests](decisions/indexes/index-edge-cases.md) (superseded)
-- [Index images](decisions/indexes/index-images.md)
+- [Index images](decisions/indexes/index-images.md) (superseded)
 - [The index pipeline: tail, watermarks and catch-up](decisions/indexes/index-pipeline.md) (superseded)
 - [What a replica share still costs in the index](decisions/indexes/index-share.md) (superseded)
 - [A margin for filters, a large k and models of few samples](decisions/indexes/margin-for-few-samples.md)
@@ -93,6 +93,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Import, export, backup and restore](decisions/rows/import-export.md)
 - [A backup resumes by writing an increment of itself](decisions/rows/incremental-backups.md)
 - [The memory of a whole node](decisions/rows/memory.md)
+- [Keeping a purge from delaying the log](decisions/rows/paced-purge.md)
 - [Removing deleted data from the disks](decisions/rows/purge.md) (superseded)
 - [Record files](decisions/rows/record-files.md)
 - [The leader recognizes every repeat, and a quorum confirms its result](decisions/rows/repeated-requests.md)

@@ -40,6 +40,8 @@ WORKLOAD_OPTIONS = {"periodic-purge", "requested-purge", "skip-reads"}
 TEXT_WORKLOAD = "--data text-like --dimension 768 --vector-type float16 --text-bytes 1000"
 DEFAULT_PHASES = ["12500,30000", "restart", "purge"]
 GENERATED_PHASES = ["1000,30000,60", "18750,30000,600,skip-reads,periodic-purge"]
+# With these pairs of a sample and a row, the check of ten minutes takes about 2 CPU hours.
+RECALL_PAIRS_PER_WINDOW = 25_000_000_000
 SCRATCH_BYTES = 4 << 30
 PROGRESS_INTERVAL_SECONDS = 30
 # The longest interval between periodic purges at the default retention.
@@ -69,7 +71,11 @@ def parse_arguments() -> argparse.Namespace:
     for phase in arguments.phases:
         if not WORKLOAD_OPTIONS.issuperset(phase.split(",")[3:]):
             parser.error(f"phase {phase} has an option that is not in {sorted(WORKLOAD_OPTIONS)}")
-    arguments.bench_flags += TEXT_WORKLOAD.split() if arguments.generated else []
+    if arguments.generated:
+        arguments.bench_flags += TEXT_WORKLOAD.split()
+        if "--recall-samples" not in arguments.bench_flags:
+            sample_count = min(1150, RECALL_PAIRS_PER_WINDOW // arguments.rows)
+            arguments.bench_flags += ["--recall-samples", sample_count]
     return arguments
 
 
@@ -136,6 +142,12 @@ def write_scratch_file(path: Path) -> None:
             file.write(block)
             os.fdatasync(file)
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def is_on_time(window: Json) -> bool:
+    """Return whether `window` meets every target but that of recall, which needs 1,000 samples."""
+    latency_ms = max(window["search_p99_ms"], window["write_p99_ms"])
+    return bool(latency_ms <= 50 and window["failure_fraction"] <= 0.001)
 
 
 def finish_bench(bench: Bench, name: str) -> tuple[Json, Json]:
@@ -314,6 +326,8 @@ class Replica:
         return {
             **{name: report[name] for name in REPORT_FIELDS},
             "passed_windows": sum(window["passed"] for window in report["windows"]),
+            "on_time_windows": sum(map(is_on_time, report["windows"])),
+            "lowest_recall": min(window["recall_at_10"] or 0 for window in report["windows"]),
             "load_rows_per_second": report.get("load_rows_per_second"),
             "load_write_max_ms": report.get("load_write_max_ms"),
             **summarize_report(report),

@@ -225,7 +225,7 @@ impl IndexEngine {
     pub fn shutdown(&self) {
         self.state.context.request_stop();
         for thread in self.threads.lock().drain(..) {
-            if let Err(panic) = thread.join()
+            if let Err(panic) = tidegate_scheduler::run_without_disk_pacing(|| thread.join())
                 && !std::thread::panicking()
             {
                 std::panic::resume_unwind(panic);

@@ -5,8 +5,8 @@
 //! lets a replica that was down briefly catch up without a state transfer. Rows and indexes meet the
 //! same deadline with every second purge, which halves the pages that a large store rewrites.
 //!
-//! A periodic purge yields to searches for a quarter of its interval. What remains then runs as
-//! ingest work, as a requested purge does from its start.
+//! A periodic purge is paced to end within three quarters of its interval, or 52 minutes after the
+//! start of the previous purge of rows. A requested purge is not paced.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -17,7 +17,7 @@ use futures::future::join_all;
 use tidegate_core::{Command, Error, Result, Timestamp};
 use tidegate_log::{format_node_id, is_older_than};
 use tidegate_proto::{PurgeNodeRequest, PurgeNodeResponse};
-use tidegate_scheduler::run_with_promotion;
+use tidegate_scheduler::{get_rewritten_bytes, run_with_deadline, set_next_purge_time};
 use tidegate_store::file::sync_directory;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -29,19 +29,20 @@ use crate::{LogNode, NodeConfig};
 const MARKER_FILE_NAME: &str = "last-purge";
 /// How long a requested purge waits for the leader, and then for a node to apply the log.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-const NODE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A requested purge fails if it rewrites nothing for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A node whose files can hold deleted data.
 pub(crate) trait Purge: Send + Sync + 'static {
     /// Removes what was deleted through `timestamp` or the applied timestamp, whichever is later.
     /// Log segments and quarantined files stay until they are `min_age` old.
-    /// See [`run_with_promotion`] for `promotion_time`.
+    /// See [`run_with_deadline`] for `purge_deadline`.
     fn purge_files(
         &self,
         timestamp: Timestamp,
         min_age: Duration,
-        promotion_time: Instant,
+        purge_deadline: Instant,
     ) -> impl Future<Output = io::Result<()>> + Send;
 
     /// Does only the part of [`purge_files`](Self::purge_files) that concerns the log, if the node has one.
@@ -56,12 +57,31 @@ pub(crate) async fn answer_purge(
     request: PurgeNodeRequest,
 ) -> Result<PurgeNodeResponse> {
     let purged = node.purge_files(Timestamp(request.timestamp), Duration::ZERO, Instant::now());
-    purged
+    wait_while_progressing(purged, get_rewritten_bytes)
         .await
         .map_err(|error| Error::unavailable(error.to_string()))?;
     tracing::info!(request.timestamp, "purged deleted data on request");
     let node_id = node_id.to_owned();
     Ok(PurgeNodeResponse { node_id })
+}
+
+async fn wait_while_progressing(
+    purge: impl Future<Output = io::Result<()>>,
+    get_progress: impl Fn() -> u64,
+) -> io::Result<()> {
+    let mut purge = std::pin::pin!(purge);
+    loop {
+        let progress = get_progress();
+        match timeout(PROGRESS_TIMEOUT, &mut purge).await {
+            Ok(result) => return result,
+            Err(_) if get_progress() > progress => {}
+            Err(_) => {
+                return Err(io::Error::other(format!(
+                    "no progress in {PROGRESS_TIMEOUT:?}"
+                )));
+            }
+        }
+    }
 }
 
 /// A node that has started at the URL of a stopped one does not have that node's files.
@@ -72,6 +92,11 @@ fn check_responder(response: PurgeNodeResponse, node_id: &str) -> Result<()> {
     }
     let message = format!("node {responder_id} answers at the URL of node {node_id}");
     Err(Error::unavailable(message))
+}
+
+/// Returns the time for a periodic purge that starts `delay` late, as after a failure or a restart.
+fn compute_purge_duration(interval: Duration, delay: Duration) -> Duration {
+    (interval * 3 / 4).saturating_sub(delay).max(interval / 4)
 }
 
 /// Returns the task that purges `node` until that is dropped.
@@ -90,14 +115,22 @@ pub(crate) fn run_periodically<N: Purge>(
         loop {
             sleep(retention / 120).await;
             let Some(node) = node.upgrade() else { return };
-            if !is_older_than(&marker, interval) {
+            // A marker that is missing, or from before a backward jump of the clock, counts as old.
+            let modified_at = fs::metadata(&marker).and_then(|metadata| metadata.modified());
+            let age = modified_at
+                .ok()
+                .and_then(|time| time.elapsed().ok())
+                .unwrap_or(retention);
+            let row_interval = if are_rows_due { interval } else { 2 * interval };
+            set_next_purge_time(Instant::now() + row_interval.saturating_sub(age));
+            if age < interval {
                 continue;
             }
             let started_at = SystemTime::now();
-            let promotion_time = Instant::now() + interval / 4;
+            let purge_deadline = Instant::now() + compute_purge_duration(interval, age - interval);
             let result = match are_rows_due {
                 true => {
-                    node.purge_files(Timestamp::ZERO, retention / 4, promotion_time)
+                    node.purge_files(Timestamp::ZERO, retention / 4, purge_deadline)
                         .await
                 }
                 false => node.purge_log(retention / 4).await,
@@ -126,7 +159,7 @@ impl Purge for LogNode {
         &self,
         timestamp: Timestamp,
         min_age: Duration,
-        promotion_time: Instant,
+        purge_deadline: Instant,
     ) -> io::Result<()> {
         let replica = self.replica.clone();
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
@@ -144,12 +177,12 @@ impl Purge for LogNode {
         let directory = self.data_directory.clone();
         // The saved indexes depend on no other step, and take about half of the flushes.
         let engine = Arc::clone(&replica.engine);
-        let index_purge = spawn_purge(promotion_time, move || engine.purge_files());
+        let index_purge = spawn_purge(purge_deadline, move || engine.purge_files());
         // A failed step does not hold up the others.
         let log_result = replica.log.purge_files(min_age).await;
         let is_rebuilt = replica.is_ready() && replica.log.get_status().is_voter;
         let store = Arc::clone(&replica.store);
-        let row_purge = spawn_purge(promotion_time, move || {
+        let row_purge = spawn_purge(purge_deadline, move || {
             log_result
                 .and(store.purge_expired_rows(timestamp))
                 .and(remove_quarantines(&directory, min_age, is_rebuilt))
@@ -158,12 +191,12 @@ impl Purge for LogNode {
     }
 }
 
-/// Starts `purge` on a blocking thread. See [`run_with_promotion`] for `promotion_time`.
+/// Starts `purge` on a blocking thread. See [`run_with_deadline`] for `purge_deadline`.
 fn spawn_purge(
-    promotion_time: Instant,
+    purge_deadline: Instant,
     purge: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> JoinHandle<io::Result<()>> {
-    spawn_blocking(move || run_with_promotion("purge", promotion_time, purge))
+    spawn_blocking(move || run_with_deadline("purge", purge_deadline, purge))
 }
 
 /// Until the node `is_rebuilt` from its peers, those files may be the only copy of some rows.
@@ -211,10 +244,9 @@ impl LogNode {
             let result = if node_id == self.reader.node_id {
                 answer_purge(self, &node_id, request).await
             } else {
+                // The connection ends if the node stops answering pings.
                 let link = self.reader.links.get_link(&node_id, &url);
-                let answer = timeout(NODE_TIMEOUT, link.send_bulk(request)).await;
-                let message = format!("no answer in {NODE_TIMEOUT:?}");
-                answer.unwrap_or(Err(Error::outcome_unknown(message)))
+                link.send_bulk(request).await
             };
             let result = result.and_then(|response| check_responder(response, &node_id));
             (node_id, result)
@@ -234,5 +266,33 @@ impl LogNode {
             }
             results.extend(join_all(nodes.into_iter().map(purge_node)).await);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_requested_purge_runs_for_as_long_as_it_progresses() {
+        let run_purge = async || {
+            sleep(10 * PROGRESS_TIMEOUT).await;
+            Ok(())
+        };
+        let started_at = tokio::time::Instant::now();
+        let get_progress = || started_at.elapsed().as_secs();
+        wait_while_progressing(run_purge(), get_progress)
+            .await
+            .unwrap();
+        wait_while_progressing(run_purge(), || 1).await.unwrap_err();
+    }
+
+    #[test]
+    fn a_late_purge_keeps_its_deadline() {
+        let get_minutes = |delay| {
+            compute_purge_duration(Duration::from_mins(20), Duration::from_mins(delay)).as_secs()
+                / 60
+        };
+        assert_eq!([0, 6, 120].map(get_minutes), [15, 9, 5]);
     }
 }

@@ -13,8 +13,11 @@
 //!
 //! No thread holds a permit, so one that blocks on a disk or a lock delays no other. Until
 //! [`start_scheduler`] is called, nothing is paced. See `journal/decisions/serving/scheduler.md`.
+//!
+//! Work that rewrites large files is also paced by its bytes; see [`run_disk_job`].
 
 mod class;
+mod disk;
 mod monitor;
 mod pacer;
 mod policy;
@@ -24,8 +27,12 @@ mod tests;
 mod threads;
 
 pub use self::class::WorkClass;
+pub use self::disk::{
+    can_finish_before_purge, get_rewritten_bytes, record_disk_bytes, run_disk_job,
+    run_without_disk_pacing, set_next_purge_time, yield_disk,
+};
 pub use self::monitor::{
     is_cpu_saturated, record_interactive_requests, start_scheduler, watch_current_thread,
 };
 pub use self::system::read_thread_cpu_time;
-pub use self::threads::{run_with_pool, run_with_promotion, yield_cpu};
+pub use self::threads::{run_with_deadline, run_with_pool, yield_cpu};

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::WorkClass;
+use crate::disk::{DEADLINE, run_without_disk_pacing};
 use crate::monitor::{find_pacer, request_sample};
 use crate::system::{lower_thread_priority, read_thread_cpu_time};
 
@@ -123,18 +124,21 @@ pub fn yield_cpu() {
     }
 }
 
-/// Runs `work` that has a deadline: as [`WorkClass::Maintenance`] until `promotion_time`, and then as
-/// [`WorkClass::Ingest`]. It blocks. Unless that time has passed, `work` gets a thread with `name`,
-/// because the caller's priority could not rise again.
-pub fn run_with_promotion(
+/// Runs `work` that should end by `deadline`: as [`WorkClass::Maintenance`] for a third of the time, and
+/// then as [`WorkClass::Ingest`]. It blocks. Unless the deadline has passed, `work` gets a thread with
+/// `name`, because the caller's priority could not rise again.
+pub fn run_with_deadline(
     name: &str,
-    promotion_time: Instant,
+    deadline: Instant,
     work: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
-    if promotion_time <= Instant::now() {
-        return WorkClass::Ingest.run(work);
+    let now = Instant::now();
+    if deadline <= now {
+        return run_without_disk_pacing(|| WorkClass::Ingest.run(work));
     }
+    let promotion_time = now + (deadline - now) / 3;
     let thread = WorkClass::Maintenance.spawn_thread(name, move || {
+        DEADLINE.set(Some(deadline));
         ACCOUNT.set(ACCOUNT.get().map(|account| Account {
             promotion_time: Some(promotion_time),
             ..account
@@ -277,7 +281,7 @@ mod tests {
             assert!(WorkClass::Maintenance.is_current());
             Ok(())
         };
-        run_with_promotion("test", distant_time, check_class).unwrap();
+        run_with_deadline("test", distant_time, check_class).unwrap();
 
         let promotion_time = Instant::now() + Duration::from_millis(20);
         let wait_for_promotion = move || {
@@ -289,7 +293,12 @@ mod tests {
             assert!(promotion_time <= Instant::now());
             Ok(())
         };
-        run_with_promotion("test", promotion_time, wait_for_promotion).unwrap();
+        run_with_deadline(
+            "test",
+            promotion_time + Duration::from_millis(40),
+            wait_for_promotion,
+        )
+        .unwrap();
     }
 
     #[test]

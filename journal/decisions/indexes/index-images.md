@@ -1,5 +1,7 @@
 # Index images
 
+Status: superseded in part by [paced-purge.md](../rows/paced-purge.md)
+
 ## Problem
 
 Index files had no codes, so a start read every vector twice, at random: 43 GB for 3M × 768 with a tenth cached. The attribute and text indexes

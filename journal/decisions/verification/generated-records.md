@@ -18,7 +18,7 @@ memory has those two numbers for each page, and a read computes its field again.
 | Another format version of `rows/current` | A marker file | Every existing release refuses it, and this build refuses a real directory. |
 | A dev-dependency turns the feature on, and a variable activates it | A second build in CI | The feature is in `store`, so nearly every crate would be compiled twice. `cargo build` has no dev-dependencies. |
 
-The production code has nine conditional statements. Switches are files, so that one server can load without the disk and then be measured with it.
+The production code has about ten conditional statements. Switches are files, so that one server can load without the disk and then be measured with it.
 
 Computing a vector took 7.0 to 7.3 µs, or 4.7 to 5.8 in a batch. Aligned tables, overlapping cache misses and one pass for each butterfly round
 made that 5.2 to 6.0 and 3.5 to 3.7, with identical bits. They were not timed one by one.
@@ -38,3 +38,9 @@ The first principal components and the length of the remainder give an upper bou
 | The same, median query | 24% | 1.0% | 0.10% | 0.023% | 0.004% | 0.002% |
 
 The median is far below the mean, so each sample gets its own width, by a trial on 4,096 rows. Scoring a random tenth of the rows would have been cheaper, but only an estimate.
+
+19,942 samples against 1M rows took 124 CPU seconds, or 6.2 ns a pair, on hyperthreads of a busy machine. The matrix kernel has 46% of that and its packing 19%.
+A kernel with transposed tiles and a fused comparison took 3.0 ns at 96 values and 4.6 at 192, too little gain for its code. The next step is the int8 matrix product.
+Until then, 69,000 samples of 200M rows take an estimated 25 to 45 minutes on 32 cores, so the script takes 125 samples a window at that size.
+
+**Memory.** Without a server, the schedule and the checks of 200M rows and 18M writes peaked at 3.4 GB. 69,000 samples would add 0.45 GB.

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use tidegate_core::CollectionId;
+use tidegate_scheduler::run_disk_job;
 use tidegate_store::Snapshot;
 use tidegate_store::file::TEMPORARY_SUFFIX;
 
 use super::{
     SaveReason, SaveRequest, TEXT_EXTENSION, VECTOR_EXTENSION, list_index_files,
-    parse_collection_id, remove_path,
+    measure_part_bytes, parse_collection_id, remove_path,
 };
 use crate::IndexSet;
 use crate::engine_state::EngineState;
@@ -110,7 +111,10 @@ pub(crate) fn purge_files(engine: &EngineState) -> io::Result<()> {
     if engine.context.is_stopping() || !pipeline.is_ready() {
         return Err(io::Error::other("the indexes are not ready"));
     }
-    save_indexes(engine, &pipeline, SaveReason::Purge)?;
+    let size_bytes = measure_part_bytes(&engine.context.directory)?;
+    run_disk_job(size_bytes, || {
+        save_indexes(engine, &pipeline, SaveReason::Purge)
+    })?;
     remove_orphaned_files(engine)
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_scheduler::yield_cpu;
+use tidegate_scheduler::{yield_cpu, yield_disk};
 use tidegate_store::{Slot, Snapshot};
 
 use super::header::Header;
@@ -47,6 +47,7 @@ impl Erasure<'_> {
             };
             *part_id = new_id;
             header.size_bytes += size_bytes;
+            yield_disk(size_bytes);
         }
         Ok(Some(header))
     }

@@ -23,7 +23,8 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_store::file::{TEMPORARY_SUFFIX, create_directory, sync_directory};
+use tidegate_scheduler::{can_finish_before_purge, run_disk_job};
+use tidegate_store::file::{TEMPORARY_SUFFIX, create_directory, remove_large_file, sync_directory};
 use tidegate_store::{Slot, Snapshot, TableView};
 
 use self::erasure::Erasure;
@@ -74,6 +75,15 @@ fn list_index_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| is_index_file(path));
     Ok(paths)
+}
+
+/// Returns the size of the parts of all images in `directory`. It omits what a save removes meanwhile.
+fn measure_part_bytes(directory: &Path) -> io::Result<u64> {
+    let directories = list_index_files(directory)?
+        .into_iter()
+        .flat_map(fs::read_dir);
+    let files = directories.flatten().flat_map(|entry| entry?.metadata());
+    Ok(files.map(|metadata| metadata.len()).sum())
 }
 
 pub(crate) fn remove_all_files(directory: &Path) -> io::Result<()> {
@@ -217,18 +227,24 @@ impl ImageFiles {
         let may_save = !is_load_pending && row_count >= MIN_SAVED_ROWS;
         let unsaved_count = self.unsaved_rows.lock().1;
         let is_outdated = saved.header.is_none() || index.get_revision() > saved.revision;
+        let mut replaced_header = None;
         let is_due = match request.reason {
             SaveReason::Interval => {
                 let schedule = &mut saved.schedule;
                 let is_due =
                     schedule.is_save_due(unsaved_count, row_count, is_outdated, Instant::now());
-                saved
-                    .header
-                    .take_if(|header| is_due && is_base_due(header, row_count));
+                replaced_header = saved.header.take_if(|header| {
+                    is_due
+                        && is_base_due(header, row_count)
+                        && can_finish_before_purge(header.size_bytes)
+                });
                 is_due
             }
             SaveReason::Shutdown => is_outdated || unsaved_count > 0,
             SaveReason::Purge => {
+                saved
+                    .header
+                    .take_if(|header| may_save && is_base_due(header, row_count));
                 // The index can hold an expired row for much longer, for the sake of its readers.
                 if saved.live_timestamp < Some(request.last_expiry_timestamp)
                     && let Err(error) = self.erase_rows(index, request, saved)
@@ -238,7 +254,12 @@ impl ImageFiles {
                 saved.header.is_none() && self.header_path.exists()
             }
         };
-        let is_saved = may_save && is_due && self.attempt_save(index, request, saved);
+        let mut attempt_save = || may_save && is_due && self.attempt_save(index, request, saved);
+        // A first image and appended rows shorten the next start, so they are not paced.
+        let is_saved = match replaced_header {
+            Some(header) => run_disk_job(header.size_bytes, attempt_save),
+            None => attempt_save(),
+        };
         match (request.reason, &saved.header) {
             (SaveReason::Purge, None) => self.remove_files()?,
             (SaveReason::Purge, Some(header)) => self.retain_parts(&header.part_ids)?,
@@ -320,6 +341,7 @@ impl ImageFiles {
             collection: request.collection,
             snapshot: (request.pin_snapshot)()?,
             pin_snapshot: request.pin_snapshot,
+            renews_snapshot: false,
         };
         writer.header.settings = writer.get_table().get_collection().settings;
         writer.header.timestamp = match request.timestamp {
@@ -361,7 +383,7 @@ impl ImageFiles {
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
             if !names.contains(&*entry.file_name().to_string_lossy()) {
-                fs::remove_file(entry.path())?;
+                remove_large_file(&entry.path())?;
                 is_changed = true;
             }
         }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use tidegate_core::{CollectionId, RowKey, Timestamp};
-use tidegate_scheduler::yield_cpu;
+use tidegate_scheduler::{record_disk_bytes, yield_cpu, yield_disk};
 use tidegate_store::file::{FileFormat, FileReader, FileWriter, create_corruption_error};
 use tidegate_store::{Slot, Snapshot, TableView};
 
@@ -146,6 +146,8 @@ pub(crate) struct ImageWriter<'a> {
     /// Has the collection, and keeps its visible slots from being reused.
     pub(super) snapshot: Snapshot,
     pub(super) pin_snapshot: &'a dyn Fn() -> io::Result<Snapshot>,
+    /// Only then is the save paced, because a snapshot keeps expired rows in memory and on disk.
+    pub(super) renews_snapshot: bool,
 }
 
 impl ImageWriter<'_> {
@@ -167,7 +169,7 @@ impl ImageSink for ImageWriter<'_> {
     }
 
     fn pin_rows(&mut self) -> io::Result<()> {
-        self.snapshot = (self.pin_snapshot)()?;
+        (self.snapshot, self.renews_snapshot) = ((self.pin_snapshot)()?, true);
         Ok(())
     }
 
@@ -191,6 +193,10 @@ impl ImageSink for ImageWriter<'_> {
         let (part_id, size_bytes) = write_file(&self.directory, identities, arrays)?;
         self.header.size_bytes += size_bytes;
         self.header.part_ids.push(part_id);
+        match self.renews_snapshot {
+            true => yield_disk(size_bytes),
+            false => record_disk_bytes(size_bytes),
+        }
         Ok(())
     }
 }

@@ -260,3 +260,32 @@ fn a_purge_of_a_few_rows_rewrites_only_their_parts() {
     change_rows(&mut fixture, &mut model, 100, rng);
     check_rows(&fixture, &model);
 }
+
+#[test]
+fn a_new_base_that_would_overlap_a_purge_is_left_to_it() {
+    tidegate_scheduler::set_next_purge_time(std::time::Instant::now());
+    let mut fixture = Fixture::new(IndexKind::default(), Metric::Cosine);
+    fixture.load(&generate_rows(0..1_100));
+    fixture.wait_until_indexed();
+    let directory = fixture.close();
+    let is_attribute_part = |path: &PathBuf| path.to_string_lossy().contains("attributes-parts");
+    let mut paths = read_images(&directory).into_keys();
+    let base_path = paths.find(is_attribute_part).unwrap();
+    let mut fixture = Fixture::open(directory);
+    fixture.wait_until_indexed();
+    let mut paths = fixture.list_index_files().into_iter();
+    let header_path = paths.find(|path| path.extension() == Some("attributes".as_ref()));
+    let read_header = || fs::read(header_path.as_ref().unwrap()).unwrap();
+    // The last save starts after the rows have grown fivefold.
+    for numbers in [1_100..6_000, 6_000..7_100, 7_100..8_200] {
+        let header = read_header();
+        fixture.load(&generate_rows(numbers));
+        fixture.wait_until_indexed();
+        wait_until("the index is saved", || {
+            (read_header() != header).then_some(())
+        });
+    }
+    assert!(base_path.exists());
+    fixture.engine.purge_files().unwrap();
+    assert!(!base_path.exists());
+}

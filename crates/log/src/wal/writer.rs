@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use openraft::LogIdOptionExt;
+use tidegate_scheduler::WorkClass;
+use tidegate_store::file::{close_removed_file, sync_directory};
 
 use super::end_file::{EndFile, FlushedEnd};
 use super::frame::{Frame, MAGIC};
@@ -256,9 +258,7 @@ impl Writer {
         if requests.is_empty() {
             return Ok(());
         }
-        self.reusable
-            .drain(..)
-            .try_for_each(|segment| fs::remove_file(segment.path))?;
+        remove_segments(mem::take(&mut self.reusable))?;
         self.start_segment()?;
         self.first_reusable_sequence = self.active.sequence;
         // Entries that were truncated must not keep their segment.
@@ -291,6 +291,7 @@ impl Writer {
 
     fn remove_purged_segments(&mut self) -> io::Result<()> {
         let first_index = self.shared.state.lock().index.get_purged().next_index();
+        let mut removed = Vec::new();
         while let Some(sealed) = self.sealed.pop_front_if(|s| s.end_index <= first_index) {
             let path = sealed.segment.path.clone();
             // A segment that a reader still has open must not be overwritten.
@@ -301,9 +302,27 @@ impl Writer {
                 {
                     self.reusable.push(segment)
                 }
-                _ => fs::remove_file(path)?,
+                Some(segment) => removed.push(segment),
+                None => fs::remove_file(path)?,
             }
         }
-        Ok(())
+        remove_segments(removed)
     }
+}
+
+/// Closing a removed file frees its cached pages and its blocks, which takes about 25 ms for a full
+/// segment. Every write would wait for that, so another thread does it.
+fn remove_segments(segments: Vec<Segment>) -> io::Result<()> {
+    (segments.iter()).try_for_each(|segment| fs::remove_file(&segment.path))?;
+    if let Some(directory) = segments.first().and_then(|segment| segment.path.parent()) {
+        let directory = directory.to_owned();
+        // If no thread can start, this one closes them.
+        let _ = WorkClass::Ingest.spawn_thread("log-removal", move || {
+            // A power loss must not restore a shortened segment.
+            if sync_directory(&directory).is_ok() {
+                (segments.into_iter()).for_each(|segment| close_removed_file(segment.file));
+            }
+        });
+    }
+    Ok(())
 }

@@ -250,14 +250,14 @@ impl Hosting {
     pub async fn purge_files(
         &self,
         timestamp: Timestamp,
-        promotion_time: Instant,
+        purge_deadline: Instant,
     ) -> io::Result<()> {
         let mut result = match self.has_map.load(Ordering::Acquire) {
             true => self.remove_unassigned_directories().await,
             false => Err(io::Error::other("the node has not received the shard map")),
         };
         for Assignment { copy, .. } in self.assignments.load_full().iter() {
-            let mut copy_result = copy.shard.purge_files(timestamp, promotion_time).await;
+            let mut copy_result = copy.shard.purge_files(timestamp, purge_deadline).await;
             if self.find_copy(copy.key).is_none() {
                 // A new map has dropped the copy meanwhile, so only its removal must succeed.
                 copy_result = self.remove_unassigned_directories().await;

@@ -302,10 +302,10 @@ impl Purge for IndexNode {
         &self,
         timestamp: Timestamp,
         min_age: Duration,
-        promotion_time: Instant,
+        purge_deadline: Instant,
     ) -> io::Result<()> {
         // First, because a copy can move its rows into a quarantine meanwhile.
-        let result = self.hosting.purge_files(timestamp, promotion_time).await;
+        let result = self.hosting.purge_files(timestamp, purge_deadline).await;
         let directory = self.config.data_directory.clone();
         // The log nodes hold every row of a shard.
         let remove = move || purge::remove_quarantines(&directory, min_age, true);

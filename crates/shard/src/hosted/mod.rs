@@ -44,7 +44,7 @@ use tidegate_index::{
     EngineOptions, EngineStatus, ReadTarget, ReadView, SHARDED_HISTORY_DURATION, ViewRefusal,
 };
 use tidegate_proto::{PullChangesRequest, PullChangesResponse};
-use tidegate_scheduler::run_with_promotion;
+use tidegate_scheduler::run_with_deadline;
 use tidegate_store::Store;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -329,11 +329,11 @@ impl HostedShard {
     }
 
     /// Removes from the copy's files what was deleted through `timestamp` or the applied timestamp,
-    /// whichever is later. The work yields to searches until `promotion_time`.
+    /// whichever is later. See [`run_with_deadline`] for `purge_deadline`.
     pub async fn purge_files(
         &self,
         timestamp: Timestamp,
-        promotion_time: std::time::Instant,
+        purge_deadline: std::time::Instant,
     ) -> io::Result<()> {
         const POLL_INTERVAL: Duration = Duration::from_millis(20);
         let deadline = Instant::now() + Store::PURGE_WAIT_TIMEOUT;
@@ -348,7 +348,7 @@ impl HostedShard {
                 .filter(|reader| reader.engine.is_ready() || is_last_attempt);
             if let Some(reader) = reader {
                 let previous = Arc::downgrade(&reader);
-                let result = Self::purge_reader(reader, timestamp, promotion_time).await;
+                let result = Self::purge_reader(reader, timestamp, purge_deadline).await;
                 let is_still_ready = self.shared.reader.load().as_ref().is_some_and(|reader| {
                     Arc::as_ptr(reader) == previous.as_ptr() && reader.engine.is_ready()
                 });
@@ -378,7 +378,7 @@ impl HostedShard {
     async fn purge_reader(
         reader: Arc<ShardReader>,
         timestamp: Timestamp,
-        promotion_time: std::time::Instant,
+        purge_deadline: std::time::Instant,
     ) -> io::Result<()> {
         let mut timestamp = timestamp.max(reader.store.get_applied_timestamp());
         let purge = move || loop {
@@ -390,7 +390,7 @@ impl HostedShard {
             }
             timestamp = snapshot_timestamp;
         };
-        tokio::task::spawn_blocking(move || run_with_promotion("purge", promotion_time, purge))
+        tokio::task::spawn_blocking(move || run_with_deadline("purge", purge_deadline, purge))
             .await?
     }
 

@@ -13,7 +13,7 @@ use super::records::PAGE_BYTES;
 use super::{Checkpoint, CheckpointFile};
 use crate::file::{
     FileFormat, TEMPORARY_SUFFIX, add_path, create_corruption_error, create_directory, read_file,
-    sync_directory, sync_file, write_file,
+    remove_large_file, sync_directory, sync_file, write_file,
 };
 use crate::first_results::{COVERAGE_FILE_NAME, parse_result_name};
 
@@ -269,7 +269,7 @@ impl CheckpointDirectory {
         };
         for name in list_file_names(&self.path)?.iter().filter(is_obsolete) {
             let path = self.path.join(name);
-            fs::remove_file(&path).map_err(add_path(&path))?;
+            remove_large_file(&path).map_err(add_path(&path))?;
         }
         sync_directory(&self.path)
     }

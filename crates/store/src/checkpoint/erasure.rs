@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 use super::entry::{ENTRY_HEADER_BYTES, Entry};
 use super::manifest::{BlockRecord, FileId, FileKind};
 use super::records::PAGE_BYTES;
-use super::segment::{Block, ERASED_TIMESTAMP};
+use super::segment::{BLOCK_BYTES, Block, ERASED_TIMESTAMP};
 use crate::file::{
-    FileFormat, add_path, create_corruption_error, is_frame_intact, read_file, sync_directory,
-    sync_file, write_file,
+    FileFormat, SYNC_INTERVAL_BYTES, add_path, create_corruption_error, disable_read_ahead,
+    evict_cached_pages, is_frame_intact, read_file, sync_directory, sync_file, write_file,
 };
 
 const REDO_FILE_NAME: &str = "erasure";
@@ -78,7 +78,7 @@ impl<'a> Erasure<'a> {
         Ok(Self {
             directory,
             id,
-            file: file.map_err(add_path(&path))?,
+            file: file.inspect(disable_read_ahead).map_err(add_path(&path))?,
             patches: Vec::new(),
         })
     }
@@ -204,14 +204,27 @@ pub(super) fn finish_erasure(directory: &Path) -> io::Result<()> {
     let get_page = |offset| offset / PAGE_BYTES as u64;
     let runs =
         patches.chunk_by(|left, right| get_page(right.offset) <= get_page(left.get_end() - 1) + 1);
+    let mut unsynced_bytes = 0;
     for run in runs.flat_map(|run| run.chunks(MAX_PATCHES_PER_WRITE)) {
         let (offset, end) = (run[0].offset, run[run.len() - 1].get_end());
         let mut content = erasure.read_range(offset, (end - offset) as usize)?;
         run.iter()
             .for_each(|patch| patch.apply(&mut content, offset));
-        erasure.file.write_all_at(&content, offset)?;
+        for (offset, bytes) in (offset..)
+            .step_by(BLOCK_BYTES)
+            .zip(content.chunks(BLOCK_BYTES))
+        {
+            if unsynced_bytes >= SYNC_INTERVAL_BYTES {
+                sync_file(&erasure.file)?;
+                unsynced_bytes = 0;
+            }
+            erasure.file.write_all_at(bytes, offset)?;
+            unsynced_bytes += bytes.len().next_multiple_of(PAGE_BYTES) as u64;
+        }
     }
     sync_file(&erasure.file)?;
+    // A purge reads every segment, which would displace the cached records.
+    evict_cached_pages(&erasure.file, i64::MAX as u64);
     fs::remove_file(redo_path)?;
     sync_directory(directory)
 }

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_scheduler::yield_cpu;
+use tidegate_scheduler::{run_disk_job, yield_cpu, yield_disk};
 
 use super::erasure::{Erasure, finish_erasure};
-use super::manifest::{Manifest, SegmentRecord};
+use super::manifest::{BlockRecord, Manifest, SegmentRecord};
 use super::{Checkpoint, Shared, Storage};
 use crate::state::is_staged_part;
 use crate::{Store, has_external_vectors};
@@ -50,6 +50,10 @@ fn poll_until_timeout<T>(cause: &str, mut poll: impl FnMut() -> Option<T>) -> io
     }
     let message = format!("timeout after {:?}: {cause}", Store::PURGE_WAIT_TIMEOUT);
     Err(io::Error::new(io::ErrorKind::TimedOut, message))
+}
+
+fn has_dead_rows(block: &BlockRecord) -> bool {
+    block.count_live_rows() < block.row_count as usize
 }
 
 impl Store {
@@ -113,10 +117,26 @@ impl Store {
 
     /// Erases the dead rows of a checkpoint that covers `timestamp`, and returns its manifest.
     fn erase_expired_rows(&self, timestamp: Timestamp) -> io::Result<Manifest> {
-        let handle = &self.storage;
         let checkpoint = self.wait_for_checkpoint(timestamp)?;
         let manifest = Manifest::read(checkpoint.get_manifest_path())?;
         drop(checkpoint);
+        let record_bytes = self.run_erasure_step(|storage| {
+            storage.release_extents(&self.registry);
+            Ok(storage.saved_state.records.get_unerased_bytes())
+        })?;
+        let segments = manifest
+            .segments
+            .iter()
+            .filter(|segment| segment.blocks.iter().any(has_dead_rows));
+        let segment_bytes: u64 = segments
+            .map(|segment| segment.file.summary.size_bytes)
+            .sum();
+        run_disk_job(segment_bytes + record_bytes, || {
+            self.erase_checkpoint(manifest)
+        })
+    }
+
+    fn erase_checkpoint(&self, manifest: Manifest) -> io::Result<Manifest> {
         // A record can be retired with a later expiry than its own, up to its checkpoint's timestamp.
         let timestamp = manifest.timestamp;
         let pinned = self.find_pinned_collections(&manifest);
@@ -126,7 +146,7 @@ impl Store {
         if !pinned.is_empty() || has_pinned_records {
             let cause = "a backup, an export or an index still reads deleted rows";
             let mut pinned = pinned;
-            let released = handle.wait_for(cause, |shared| {
+            let released = self.storage.wait_for(cause, |shared| {
                 self.retain_pinned(&mut pinned, manifest.timestamp);
                 let has_pinned_records = shared.storage.lock().release_records(self, timestamp);
                 (pinned.is_empty() && !has_pinned_records).then_some(())
@@ -145,7 +165,7 @@ impl Store {
             .segments
             .iter()
             .flat_map(|segment| &segment.blocks)
-            .filter(|block| block.count_live_rows() < block.row_count as usize)
+            .filter(|block| has_dead_rows(block))
             .filter(|block| !block.has_vector_records)
             .map(|block| block.collection)
             .collect();
@@ -185,10 +205,14 @@ impl Store {
         for record in &manifest.segments {
             let erase_rows =
                 |storage: &mut Storage| storage.erase_dead_rows(record, &vector_bytes, pinned);
-            if let Some(error) = self.run_erasure_step(erase_rows)? {
-                self.request_checkpoint();
-                let message = format!("{error}; it is being written again, so repeat the purge");
-                *damage = Some(io::Error::new(error.kind(), message));
+            match self.run_erasure_step(erase_rows)? {
+                SegmentErasure::Done { size_bytes } => yield_disk(size_bytes),
+                SegmentErasure::Damaged(error) => {
+                    self.request_checkpoint();
+                    let message =
+                        format!("{error}; it is being written again, so repeat the purge");
+                    *damage = Some(io::Error::new(error.kind(), message));
+                }
             }
         }
         self.run_erasure_step(Storage::remove_unused_space)
@@ -201,18 +225,18 @@ impl Store {
             self.run_erasure_step(|storage| Ok(storage.release_records(self, timestamp)))?;
         let mut next_page = Some(0);
         while let Some(page) = next_page {
-            next_page = self.run_erasure_step(
-                |Storage {
-                     directory,
-                     saved_state,
-                 }| {
-                    saved_state.records.erase_free_space(
-                        &directory.path,
-                        page,
-                        ERASURE_STEP_PAGE_COUNT,
-                    )
-                },
-            )?;
+            let erased_bytes;
+            (next_page, erased_bytes) = self.run_erasure_step(|storage| {
+                let records = &mut storage.saved_state.records;
+                let unerased_bytes = records.get_unerased_bytes();
+                let next_page = records.erase_free_space(
+                    &storage.directory.path,
+                    page,
+                    ERASURE_STEP_PAGE_COUNT,
+                )?;
+                Ok((next_page, unerased_bytes - records.get_unerased_bytes()))
+            })?;
+            yield_disk(erased_bytes);
         }
         Ok(has_pinned_records)
     }
@@ -237,6 +261,13 @@ impl Store {
     }
 }
 
+enum SegmentErasure {
+    /// With the size of the changed blocks.
+    Done { size_bytes: u64 },
+    /// Nothing was erased.
+    Damaged(io::Error),
+}
+
 impl Storage {
     /// Frees retired extents. Returns whether some may still hold a version that expired by `timestamp`.
     fn release_records(&mut self, store: &Store, timestamp: Timestamp) -> bool {
@@ -247,20 +278,19 @@ impl Storage {
             .has_versions_expired_by(timestamp)
     }
 
-    /// Returns why the segment of `record` is damaged, if it is. It then erases nothing.
     fn erase_dead_rows(
         &mut self,
         record: &SegmentRecord,
         vector_bytes: &HashMap<CollectionId, usize>,
         pinned: &HashSet<CollectionId>,
-    ) -> io::Result<Option<io::Error>> {
+    ) -> io::Result<SegmentErasure> {
         let mut segments = self
             .saved_state
             .segments
             .iter_mut()
             .map(|(_, segment)| segment);
         let Some(segment) = segments.find(|segment| segment.file.id == record.file.id) else {
-            return Ok(None);
+            return Ok(SegmentErasure::Done { size_bytes: 0 });
         };
         let dead_row_counts: Vec<_> = (segment.blocks.iter().zip(&record.blocks).enumerate())
             .filter(|(_, (block, _))| !pinned.contains(&block.collection))
@@ -268,7 +298,7 @@ impl Storage {
             .filter(|&(index, count)| count > segment.blocks[index].erased_row_count)
             .collect();
         if dead_row_counts.is_empty() {
-            return Ok(None);
+            return Ok(SegmentErasure::Done { size_bytes: 0 });
         }
         let mut erasure = Erasure::open(&self.directory.path, record.file.id)?;
         let result = dead_row_counts.iter().try_for_each(|&(index, _)| {
@@ -279,12 +309,14 @@ impl Storage {
         });
         if let Err(error) = result {
             segment.is_damaged = true;
-            return Ok(Some(error));
+            return Ok(SegmentErasure::Damaged(error));
         }
         erasure.commit()?;
+        let mut size_bytes = 0;
         for (index, dead_row_count) in dead_row_counts {
+            size_bytes += segment.blocks[index].size_bytes as u64;
             segment.blocks[index].erased_row_count = dead_row_count;
         }
-        Ok(None)
+        Ok(SegmentErasure::Done { size_bytes })
     }
 }

@@ -1,8 +1,9 @@
 //! Read-only mappings of row files, and the lookup of a file by a mapped address.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -26,6 +27,14 @@ static OPEN_SOURCE_COUNT: AtomicU64 = AtomicU64::new(0);
 /// Returns the size of all mappings of row files in this process.
 pub fn get_mapped_bytes() -> u64 {
     MAPPED_BYTES.load(Ordering::Relaxed)
+}
+
+/// Returns whether the file with `metadata` may have a mapping in this process.
+pub(crate) fn is_mapped(metadata: &Metadata) -> bool {
+    let sources = Vec::from_iter(SOURCES.read().values().cloned());
+    let is_other_file =
+        |other: Metadata| (other.dev(), other.ino()) != (metadata.dev(), metadata.ino());
+    !(sources.iter()).all(|source| source.file.metadata().is_ok_and(is_other_file))
 }
 
 /// A read-only mapping of a row file.

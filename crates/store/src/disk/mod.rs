@@ -32,8 +32,8 @@ mod warm_up;
 pub(crate) use background::{BACKGROUND_BATCH_LENGTH, read_in_batch, should_read_in_batches};
 pub(crate) use batch::get_cache_bytes;
 pub use batch::set_cache_bytes;
-pub(crate) use mapped_file::MappedFile;
 pub use mapped_file::get_mapped_bytes;
+pub(crate) use mapped_file::{MappedFile, is_mapped};
 pub(crate) use scope::request_bytes;
 pub use scope::{
     DamagedRow, DiskStatistics, count_as_own_rows, fail_read, get_disk_statistics, has_read_ended,

@@ -30,6 +30,10 @@ impl FileRegion {
 pub(crate) fn list_uncached_regions<'a>(
     fields: impl Iterator<Item = StoredBytes<'a>>,
 ) -> Vec<FileRegion> {
+    #[cfg(feature = "generated-records")]
+    if super::generated::is_active() {
+        return Vec::new();
+    }
     if get_mapped_bytes() > get_cache_bytes() {
         return Vec::new();
     }

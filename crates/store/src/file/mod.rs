@@ -21,6 +21,7 @@
 
 mod fault;
 mod reader;
+mod removal;
 mod writer;
 
 use std::fs::File;
@@ -30,6 +31,7 @@ use std::path::Path;
 
 pub use fault::{check_disk_space, simulate_full_disk};
 pub use reader::FileReader;
+pub use removal::{close_removed_file, remove_large_file};
 pub(crate) use writer::SYNC_INTERVAL_BYTES;
 pub use writer::{FileSummary, FileWriter};
 
@@ -104,7 +106,7 @@ pub(crate) fn is_frame_intact(
 }
 
 /// Evicts the clean pages among the first `size_bytes` of `file` from the page cache.
-fn evict_cached_pages(file: &File, size_bytes: u64) {
+pub(crate) fn evict_cached_pages(file: &File, size_bytes: u64) {
     // Eviction is only advice, so a refusal is ignored.
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(
@@ -115,6 +117,15 @@ fn evict_cached_pages(file: &File, size_bytes: u64) {
     );
     #[cfg(not(target_os = "linux"))]
     let _ = (file, size_bytes);
+}
+
+/// Makes each read of `file` take only its own pages from the disk, not several megabytes more.
+pub(crate) fn disable_read_ahead(file: &File) {
+    // It is only advice, so a refusal is ignored.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
+    #[cfg(not(target_os = "linux"))]
+    let _ = file;
 }
 
 /// Starts reading the `size_bytes` at `offset` of `file` into the page cache.
@@ -173,6 +184,8 @@ pub fn read_file(path: &Path, format: FileFormat) -> io::Result<Vec<u8>> {
 /// Makes the content of `file` durable. After a failure Linux keeps the unwritten pages readable and
 /// marks them clean, so they are evicted: a later verification must see only what the disk has.
 pub fn sync_file(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    tests::SYNC_COUNT.set(tests::SYNC_COUNT.get() + 1);
     file.sync_data()
         .inspect_err(|_| evict_cached_pages(file, i64::MAX as u64))
 }
@@ -255,7 +268,7 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
+    use std::cell::{Cell, RefCell};
     use std::fs;
     use std::path::PathBuf;
 
@@ -268,6 +281,7 @@ mod tests {
 
     thread_local! {
         pub(super) static SYNCED_DIRECTORIES: RefCell<Vec<PathBuf>> = RefCell::default();
+        pub(super) static SYNC_COUNT: Cell<u64> = const { Cell::new(0) };
     }
 
     #[test]
@@ -283,6 +297,46 @@ mod tests {
         SYNCED_DIRECTORIES.take();
         store.purge_expired_rows(timestamp).unwrap();
         assert_eq!(SYNCED_DIRECTORIES.take(), [directory.path()]);
+    }
+
+    #[test]
+    fn a_purge_flushes_a_segment_in_small_parts_and_reports_its_bytes() {
+        use tidegate_core::command::{Operation, Upsert, Write};
+        use tidegate_core::{CollectionSettings, Command, Metric, Timestamp};
+
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut writer) = crate::Store::open(directory.path(), Default::default()).unwrap();
+        let ids = Vec::from_iter((0..8_000).map(|number| number.to_string()));
+        let write_rows = |stride| {
+            let upserts = ids
+                .iter()
+                .step_by(stride)
+                .map(|id| Upsert::new(id, &[1.0; 256], "{}"));
+            Operation::from_write(Write {
+                upserts: upserts.collect(),
+                ..Write::default()
+            })
+        };
+        let creation = Operation::from_settings(CollectionSettings::new(256, Metric::L2));
+        for operation in [creation, write_rows(1), write_rows(4)] {
+            let command = Command {
+                request_id: None,
+                collection: "notes",
+                operation,
+            };
+            writer
+                .apply_batch(Timestamp(1), &[command.encode()])
+                .remove(0)
+                .unwrap();
+            writer.write_checkpoint(Vec::new()).unwrap();
+        }
+        SYNC_COUNT.take();
+        store
+            .purge_expired_rows(store.get_applied_timestamp())
+            .unwrap();
+        let erased_bytes = 8_000 * 1024;
+        assert!(SYNC_COUNT.get() >= erased_bytes / (2 * SYNC_INTERVAL_BYTES));
+        assert!(tidegate_scheduler::get_rewritten_bytes() >= erased_bytes);
     }
 
     #[test]

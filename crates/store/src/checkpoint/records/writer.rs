@@ -42,6 +42,11 @@ impl RecordFiles {
         result
     }
 
+    /// Returns the size of the pages whose free space is not erased.
+    pub fn get_unerased_bytes(&self) -> u64 {
+        self.allocator.unerased_pages.len() * PAGE_BYTES as u64
+    }
+
     /// Durably erases the free space of up to `max_page_count` pages from `first_page` on. Returns
     /// the page at which to continue, unless there was nothing to erase.
     ///
