@@ -111,7 +111,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The gate](decisions/serving/gate.md)
 - [Lagging replicas: waiting, rerouting, or both](decisions/serving/lag-handling.md)
 - [Overload: keeping the queue where it can be seen](decisions/serving/overload.md) (superseded)
-- [One queue for cheap reads, and even I/O threads](decisions/serving/read-admission.md)
+- [One queue for cheap reads, and even I/O threads](decisions/serving/read-admission.md) (superseded)
 - [Keeping costly requests from delaying others](decisions/serving/read-isolation.md) (superseded)
 - [A node rereads its seeds and its certificate](decisions/serving/reloading.md)
 - [The CPU cost of a request](decisions/serving/request-cost.md) (superseded)
@@ -122,6 +122,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Deleted counts, and staging costly writes](decisions/serving/staged-writes.md)
 - [API keys in the log, with collections and scopes](decisions/serving/stored-keys.md)
 - [The full load on twelve machines](decisions/serving/twelve-machines.md)
+- [Why searches of text rows waited beside idle cores](decisions/serving/why-requests-wait.md)
 
 ## Shards
 

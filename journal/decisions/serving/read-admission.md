@@ -1,5 +1,7 @@
 # One queue for cheap reads, and even I/O threads
 
+Status: superseded in part by [why-requests-wait.md](why-requests-wait.md)
+
 This supersedes the hand-off to a pool in [overload.md](overload.md) and the pacing in [request-cost.md](request-cost.md).
 All runs used one replica with 300,000 rows on 2 cores of a busy machine. Equal runs differed by up to a factor of two.
 
