@@ -23,6 +23,8 @@ The production code has about ten conditional statements. Switches are files, so
 Computing a vector took 7.0 to 7.3 µs, or 4.7 to 5.8 in a batch. Aligned tables, overlapping cache misses and one pass for each butterfly round
 made that 5.2 to 6.0 and 3.5 to 3.7, with identical bits. They were not timed one by one.
 
+2M rows, before the bulk build, loaded at 288 CPU µs a row on the server and 19 in the load generator. They left 122 bytes a row in `rows/`, instead of 4,200. Searches had a recall of 0.99, and no promise was violated.
+
 ## The load generator
 
 Loaded rows are ranges with one commit timestamp, and only written rows have an entry in a hash table. The schedule still takes 8 bytes a row.
