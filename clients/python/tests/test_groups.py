@@ -56,11 +56,15 @@ def test_langchain_ranks_by_text_and_groups(session: Session, is_collection_new:
 
     query = "what about 88017?"
     for mode in ["hybrid", "text"]:
-        [(document, relevance)] = store.similarity_search_with_relevance_scores(
+        [(document, score)] = store.similarity_search_with_score(
             query, 1, search_mode=mode, **OPTIONS
         )
         assert document.id == "17"
-        assert 0.7 <= relevance <= 1
+        assert score >= 0.7
+    [(_, relevance)] = store.similarity_search_with_relevance_scores(
+        query, 1, search_mode="text", **OPTIONS
+    )
+    assert 0.7 <= relevance <= 1
     assert store.similarity_search("printer", search_mode="text", **OPTIONS) == []
     assert len(store.max_marginal_relevance_search(query, **OPTIONS)) == 4
     documents = store.as_retriever(k=5, group_by="ticket", **OPTIONS).invoke(query)

@@ -1,15 +1,16 @@
 """The LangChain store follows its arguments and the current state of its collection."""
 
+import math
 import uuid
 from typing import Any
 from unittest.mock import MagicMock
 
 import pytest
 from langchain_core.documents import Document
-from langchain_core.embeddings import DeterministicFakeEmbedding
+from langchain_core.embeddings import DeterministicFakeEmbedding, Embeddings
 from mock_nodes import TIMEOUT_MS, URLS, Network, start_nodes
 
-from tidegate import Client, ErrorCode, GetResult, Session, TidegateError
+from tidegate import Client, ErrorCode, GetResult, Metric, Session, TidegateError
 from tidegate import _messages_pb2 as messages
 from tidegate._encoding import _create_uuid7
 from tidegate.langchain import TidegateVectorStore
@@ -154,3 +155,66 @@ def test_delete_can_be_repeated_with_the_request_id_of_its_error(
         store.delete(ids, request_id=caught.value.request_id)
     assert max(len(call.args[1]) for call in delete.call_args_list) == 10_000
     assert caught.value.request_id == ("first-batch" if id_count == 10_000 else None)
+
+
+class AngleEmbedding(Embeddings):
+    """Embeds a text as the unit vector whose angle in degrees is its last word."""
+
+    def embed_query(self, text: str) -> list[float]:
+        angle = math.radians(int(text.rsplit(maxsplit=1)[-1]))
+        return [math.cos(angle), math.sin(angle)]
+
+    def embed_documents(self, texts: list[str]) -> list[list[float]]:
+        return list(map(self.embed_query, texts))
+
+
+@pytest.mark.parametrize("metric", ["cosine", "dot", "l2"])
+async def test_hybrid_threshold_rejects_unrelated_documents(
+    session: Session, metric: Metric
+) -> None:
+    store = TidegateVectorStore.from_texts(
+        ["refund refund 80", "refund refund 85", "refund for a double charge 10", "invoice 5"],
+        AngleEmbedding(),
+        ids=["a", "b", "c", "d"],
+        collection=str(uuid.uuid4()),
+        session=session,
+        metric=metric,
+        search_mode="hybrid",
+    )
+    retriever = store.as_retriever(
+        search_type="similarity_score_threshold",
+        search_kwargs={"k": 2, "score_threshold": 0.7, "text_weight": 0.9, "timeout_ms": 60_000},
+    )
+    assert retriever.invoke("refund 200") == []
+    assert await retriever.ainvoke("refund 200") == []
+    # Without the threshold, "a" and "b" are the best two.
+    assert [document.id for document in retriever.invoke("refund 0")] == ["c", "d"]
+    relevances = [
+        {
+            document.id: relevance
+            for document, relevance in store.similarity_search_with_relevance_scores(
+                "refund 0", search_mode=mode
+            )
+        }
+        for mode in ["hybrid", "vector"]
+    ]
+    assert relevances[0] == pytest.approx(relevances[1])
+
+
+def test_hybrid_hits_have_both_scores_and_honor_min_vector_score(session: Session) -> None:
+    name = str(uuid.uuid4())
+    session.create_collection(name, 2, "l2", text_attributes=["body"])
+    session.upsert(name, ["near", "far"], [[0, 1], [0, 5]], [{}, {"body": "refund"}])
+    options: dict[str, Any] = {"text_weight": 0.9, "timeout_ms": 60_000}
+    far, near = session.search(name, [0, 0], text="refund", **options).hits
+    [text_hit] = session.search(name, text="refund", **options).hits
+    assert (far.vector_score, far.text_score) == pytest.approx((5, text_hit.score))
+    assert (near.vector_score, near.text_score) == (1, 0)
+    assert (text_hit.vector_score, text_hit.text_score) == (None, None)
+    assert session.search(name, [0, 0], 1, text="refund", min_vector_score=1, **options).hits == [
+        near
+    ]
+    batch = session.search_batch(name, [[0, 0]], texts=["refund"], min_vector_score=1, **options)
+    assert batch.results == [[near]]
+    with pytest.raises(TidegateError, match="min_vector_score must be finite"):
+        session.search(name, [0, 0], text="refund", min_vector_score=math.nan)

@@ -167,6 +167,8 @@ export type Query<A = Attributes> = (
   exact?: boolean | undefined;
   /** Drops hits with a lower score, or under `l2` a greater distance. */
   scoreThreshold?: number | undefined;
+  /** The same limit for the `vectorScore` of a hybrid search. It applies before `k` does. */
+  minVectorScore?: number | undefined;
 } & Projection<A>;
 
 export interface Scan<A = Attributes> extends Projection<A> {
@@ -181,6 +183,10 @@ export interface Scan<A = Attributes> extends Projection<A> {
 export interface Hit<A = Attributes> {
   id: string;
   score: number;
+  /** In a hybrid search, whose `score` is fused, the `score` without the text. */
+  vectorScore?: number;
+  /** In a hybrid search, the BM25 score. */
+  textScore?: number;
   commitTimestamp: Timestamp;
   attributes: Stored<A>;
 }

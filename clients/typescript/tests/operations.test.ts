@@ -119,6 +119,15 @@ for (const topology of ["unsharded", "sharded"]) {
       hits.map((hit) => hit.id),
       ["c", "a"],
     );
+    assert.deepEqual(
+      hits.map((hit) => [hit.vectorScore, Math.sign(hit.textScore ?? -1)]),
+      [
+        [3, 1],
+        [0, 0],
+      ],
+    );
+    const near = await notes.search({ ...query, vector: [0, 0], minVectorScore: 2 }, LONG_TIMEOUT);
+    assert.deepEqual(listIds(near.hits), ["a", "b"]);
   });
 
   test(`searches take every option (${topology})`, async () => {

@@ -18,6 +18,16 @@ impl request::Body {
     /// Returns the version that a node must support to know every field that is set. Protobuf skips
     /// unknown fields, so an older node would answer a different request.
     pub fn get_required_version(&self) -> ClusterVersion {
+        let requires_version_5 = match self {
+            Self::Search(search) => search.min_vector_score.is_some(),
+            Self::BatchSearch(batch) => {
+                (batch.searches.iter()).any(|search| search.min_vector_score.is_some())
+            }
+            _ => false,
+        };
+        if requires_version_5 {
+            return ClusterVersion::V5;
+        }
         let requires_version_4 = match self {
             Self::CreateKey(_) | Self::DeleteKey(_) | Self::ListKeys(_) | Self::FindKey(_) => true,
             Self::Search(search) => has_version_4_field!(search),

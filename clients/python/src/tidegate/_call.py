@@ -75,9 +75,14 @@ def _get_required_version(request: messages.Request) -> int:
     """Return the cluster version below which a node would ignore a field of `request`."""
     match kind := request.WhichOneof("body"):
         case "search":
+            if request.search.HasField("min_vector_score"):
+                return 5
             requires_version_4 = _is_version_4_search(request.search)
         case "batch_search":
-            requires_version_4 = any(map(_is_version_4_search, request.batch_search.searches))
+            searches = request.batch_search.searches
+            if any(search.HasField("min_vector_score") for search in searches):
+                return 5
+            requires_version_4 = any(map(_is_version_4_search, searches))
         case "get" | "scan":
             read = getattr(request, kind)
             requires_version_4 = any(map(read.HasField, ("include_attributes", "attribute_names")))

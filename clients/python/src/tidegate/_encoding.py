@@ -181,8 +181,20 @@ def _create_uuid7(marker: int = _GENERATED_ID_MARKER) -> str:
     return str(uuid.UUID(int=unix_ms << 80 | version | variant | random_bits))
 
 
-def decode_hits(hits: Iterable[messages.Hit]) -> list[Hit]:
-    """Return the hits of a response."""
+def decode_hits(hits: Sequence[messages.Hit]) -> list[Hit]:
+    """Return the hits of one search."""
+    if hits and hits[0].HasField("vector_score"):
+        return [
+            Hit(
+                hit.id,
+                hit.score,
+                hit.commit_timestamp,
+                decode_attributes(hit.attributes),
+                hit.vector_score,
+                hit.text_score,
+            )
+            for hit in hits
+        ]
     return [
         Hit(hit.id, hit.score, hit.commit_timestamp, decode_attributes(hit.attributes))
         for hit in hits

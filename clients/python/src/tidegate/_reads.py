@@ -55,6 +55,7 @@ def _set_query_fields(
     filter_text: bytes,
     exact: bool,
     score_threshold: float | None,
+    min_vector_score: float | None,
     group_by: str | None,
     group_size: int | None,
 ) -> None:
@@ -68,6 +69,8 @@ def _set_query_fields(
         query.group_size = encoding.convert_unsigned("group_size", group_size)
     if score_threshold is not None:
         query.score_threshold = score_threshold
+    if min_vector_score is not None:
+        query.min_vector_score = min_vector_score
 
 
 def _convert_attribute_names(include_attributes: bool | Iterable[str]) -> list[str] | None:
@@ -109,6 +112,7 @@ def search(
     exact: bool = False,
     include_attributes: bool | Iterable[str] = True,
     score_threshold: float | None = None,
+    min_vector_score: float | None = None,
     group_by: str | None = None,
     group_size: int | None = None,
     **options: Unpack[ReadOptions],
@@ -127,6 +131,7 @@ def search(
         exact: Whether to scan all matching rows instead of using the approximate index.
         include_attributes: Whether the hits carry their attributes, or the names of those to carry.
         score_threshold: The minimum score or, under l2, the maximum distance.
+        min_vector_score: The same limit for the `vector_score`, if `text` and a vector both rank.
         group_by: An attribute. `k` then counts its values, and a row without it is its own group.
         group_size: The most hits for each value. The default is 1.
         options: See `ReadOptions`.
@@ -142,7 +147,9 @@ def search(
         [request.id] = encoding.convert_ids("id", [id])
     filter_text = encode_filter("filter", filter)
     _set_text(request, text, text_weight)
-    _set_query_fields(request, k, filter_text, exact, score_threshold, group_by, group_size)
+    _set_query_fields(
+        request, k, filter_text, exact, score_threshold, min_vector_score, group_by, group_size
+    )
     _set_attribute_names(request, _convert_attribute_names(include_attributes))
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> SearchResult:
@@ -178,6 +185,7 @@ def search_batch(
     exact: bool = False,
     include_attributes: bool | Iterable[str] = True,
     score_threshold: float | None = None,
+    min_vector_score: float | None = None,
     group_by: str | None = None,
     group_size: int | None = None,
     **options: Unpack[ReadOptions],
@@ -191,7 +199,9 @@ def search_batch(
     for vector, text in _pair_queries(vectors, texts):
         query = request.searches.add(vector=vector)
         _set_text(query, text, text_weight)
-        _set_query_fields(query, k, filter_text, exact, score_threshold, group_by, group_size)
+        _set_query_fields(
+            query, k, filter_text, exact, score_threshold, min_vector_score, group_by, group_size
+        )
         _set_attribute_names(query, attribute_names)
 
     def create_result(

@@ -90,6 +90,10 @@ class Hit:
     score: float
     commit_timestamp: int
     attributes: dict[str, Any]
+    vector_score: float | None = None
+    """In a hybrid search, whose `score` is fused, the `score` without the text."""
+    text_score: float | None = None
+    """In a hybrid search, the BM25 score."""
 
 
 @dataclass(slots=True, eq=False)

@@ -121,6 +121,16 @@ def _remove_unset_scope(arguments: dict[str, Any]) -> dict[str, Any]:
     }
 
 
+def _convert_to_relevance(metric: str, score: float) -> float:
+    """Map the `score` of unit vectors to [0, 1], where 0 is orthogonal or worse."""
+    return min(max(1 - score / math.sqrt(2) if metric == "l2" else score, 0.0), 1.0)
+
+
+def _convert_to_score(metric: str, relevance: float) -> float:
+    """Invert `_convert_to_relevance`."""
+    return (1 - relevance) * math.sqrt(2) if metric == "l2" else relevance
+
+
 class _SessionRetriever(VectorStoreRetriever):
     """Adds documents with the session of its searches, which then see them."""
 
@@ -541,36 +551,56 @@ class TidegateVectorStore(VectorStore):
         hits = self._search_hits(vector, k, **arguments)
         return [(self._create_document(hit), hit.score) for hit in hits]
 
-    def _similarity_search_with_relevance_scores(
-        self, query: str, k: int = 4, **kwargs: Any
+    def similarity_search_with_relevance_scores(
+        self, query: str, k: int = 4, *, score_threshold: float | None = None, **kwargs: Any
     ) -> list[tuple[Document, float]]:
-        vector, arguments = self._build_query(query, **kwargs)
-        hits = self._search_hits(vector, k, **arguments)
-        results = [(self._create_document(hit), hit.score) for hit in hits]
-        if vector is None:
-            # BM25 has no upper bound.
-            return [(document, score / (score + 1)) for document, score in results]
-        if arguments.get("text") is not None:
-            return results
-        with _ignore_missing_collection():
-            convert_score = self._select_relevance_score_fn(**_get_read_options(kwargs))
-            return [(document, convert_score(score)) for document, score in results]
-        return []
+        """Return the best documents whose relevance, from 0 to 1, reaches `score_threshold`.
 
-    async def _asimilarity_search_with_relevance_scores(
+        A hybrid search orders them by the fused score. That is high for the best document of any
+        query, so the relevance is that of the embedding alone.
+        """
+        min_relevance = score_threshold or 0.0
+        results = []
+        with _ignore_missing_collection():
+            results = self._search_with_relevance(query, k, min_relevance, **kwargs)
+        return [
+            (self._create_document(hit), relevance)
+            for hit, relevance in results
+            if relevance >= min_relevance
+        ]
+
+    async def asimilarity_search_with_relevance_scores(
         self, query: str, k: int = 4, **kwargs: Any
     ) -> list[tuple[Document, float]]:
+        """Run `similarity_search_with_relevance_scores` in a thread."""
         return await asyncio.to_thread(
-            self._similarity_search_with_relevance_scores, query, k, **kwargs
+            self.similarity_search_with_relevance_scores, query, k, **kwargs
         )
 
-    def _select_relevance_score_fn(
-        self, session: Session | None = None, **options: Any
-    ) -> Callable[[float], float]:
-        """Map scores of unit vectors to [0, 1], where 0 is orthogonal or worse."""
-        if self._select_session(session).get_collection(self.collection, **options).metric == "l2":
-            return lambda distance: max(1 - distance / math.sqrt(2), 0.0)
-        return lambda score: min(max(score, 0.0), 1.0)
+    def _search_with_relevance(
+        self, query: str, k: int, min_relevance: float, **kwargs: Any
+    ) -> list[tuple[Hit, float]]:
+        """Only a hybrid search applies `min_relevance`, because it has another order."""
+        vector, arguments = self._build_query(query, **kwargs)
+        if vector is None:
+            # BM25 has no upper bound.
+            hits = self._search_hits(vector, k, **arguments)
+            return [(hit, hit.score / (hit.score + 1)) for hit in hits]
+        metric = self._fetch_metric(**_get_read_options(kwargs))
+        if min_relevance > 0 and arguments.get("text") is not None:
+            arguments.setdefault("min_vector_score", _convert_to_score(metric, min_relevance))
+        hits = self._search_hits(vector, k, **arguments)
+        scores = (hit.score if hit.vector_score is None else hit.vector_score for hit in hits)
+        return [
+            (hit, _convert_to_relevance(metric, score))
+            for hit, score in zip(hits, scores, strict=True)
+        ]
+
+    def _fetch_metric(self, session: Session | None = None, **options: Any) -> str:
+        return self._select_session(session).get_collection(self.collection, **options).metric
+
+    def _select_relevance_score_fn(self) -> Callable[[float], float]:
+        return functools.partial(_convert_to_relevance, self._fetch_metric())
 
     def max_marginal_relevance_search(
         self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any

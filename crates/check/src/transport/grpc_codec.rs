@@ -169,6 +169,7 @@ fn encode_query(
                 id,
                 text,
                 score_threshold,
+                min_vector_score,
                 group_by,
                 group_size,
                 attribute_names,
@@ -183,6 +184,7 @@ fn encode_query(
                 id,
                 text,
                 score_threshold,
+                min_vector_score,
                 group_by,
                 group_size,
                 attribute_names,
@@ -230,6 +232,7 @@ fn encode_search(search: &Search, dimension: usize) -> proto::Query {
         exact: search.is_exact,
         include_attributes: (!search.includes_attributes).then_some(false),
         score_threshold: search.score_threshold,
+        min_vector_score: None,
         group_by: search
             .grouping
             .map_or("", |(group_by, _)| group_by.get_name())

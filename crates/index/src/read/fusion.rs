@@ -101,6 +101,25 @@ pub(super) struct Rankings {
     pub text: Ranking,
 }
 
+/// The unscaled scores of the rows that a hybrid search has scored so far.
+#[derive(Default)]
+pub(super) struct ComponentScores {
+    pub vector: FxHashMap<Slot, f32>,
+    pub text: FxHashMap<Slot, f32>,
+}
+
+impl ComponentScores {
+    pub fn record_rankings(&mut self, rankings: &Rankings, vector_scale: ScoreScale) {
+        (self.vector).extend(iter_scores(&rankings.vector, vector_scale));
+        (self.text).extend(iter_scores(&rankings.text, ScoreScale::Similarity));
+    }
+}
+
+/// Returns the slot and the score of each of `hits`.
+pub(super) fn iter_scores(hits: &Ranking, scale: ScoreScale) -> impl Iterator<Item = (Slot, f32)> {
+    (hits.iter()).map(move |hit| (hit.item, scale.to_score(hit.rank.get_distance())))
+}
+
 /// The fused score as a function of a row's two scores.
 pub(super) struct Fusion {
     /// Absent for an empty ranking.

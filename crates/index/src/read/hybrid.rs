@@ -1,5 +1,6 @@
 //! Finds the rows that a hybrid search [fuses](super::fusion), and those that fill its groups.
 
+use rustc_hash::FxHashMap;
 use tidegate_core::limits::MAX_K;
 use tidegate_core::preemption::yield_thread;
 use tidegate_core::{Result, RowKey};
@@ -8,7 +9,8 @@ use tidegate_text::hybrid::{count_fused_hits, get_default_weight};
 
 use super::SearchQuery;
 use super::fusion::{
-    Fusion, Rankings, extend_ranking, has_tied_end, list_missing_slots, rank_fused_scores,
+    ComponentScores, Fusion, Rankings, extend_ranking, has_tied_end, iter_scores,
+    list_missing_slots, rank_fused_scores,
 };
 use super::groups::{BestRows, rank_groups};
 use super::text::{TextSearch, get_score};
@@ -19,12 +21,14 @@ use crate::collector::ScoreScale;
 const TIE_GROWTH_FACTOR: usize = 8;
 
 impl TextSearch<'_> {
-    /// Returns the `query.k` rows or groups with the best fused scores.
+    /// Returns the `query.k` rows or groups with the best fused scores, and adds their two scores to
+    /// `components`.
     pub fn rank_hybrid(
         &self,
         query: &SearchQuery<'_>,
         vector_part: &SearchQuery<'_>,
         weight: Option<f32>,
+        components: &mut ComponentScores,
     ) -> Result<Ranking> {
         let vector_hits = self.view.rank_by_vector(vector_part, self.table)?;
         let (rankings, has_gaps) = self.complete_rankings(query, vector_part, vector_hits)?;
@@ -35,7 +39,9 @@ impl TextSearch<'_> {
             })
         });
         let fusion = Fusion::new(&rankings, self.get_vector_scale(), query.k, weight);
-        let hits = rank_fused_scores(query, self.table, fusion.compute_scores(&rankings));
+        components.record_rankings(&rankings, self.get_vector_scale());
+        let scores = fusion.compute_scores(&rankings);
+        let hits = self.select_hits(query, vector_part, scores, components)?;
         // Without gaps, the rows that both rankings lack score 0.
         let scored_count = hits.partition_point(|hit| !has_gaps && get_score(hit) > 0.0);
         let best_rows = BestRows {
@@ -43,10 +49,11 @@ impl TextSearch<'_> {
             certain_count: scored_count.max(count_fused_hits(query.k)),
         };
         let mut divisor = 1.0;
-        rank_groups(query, self.table, Some(best_rows), |round| {
+        let hits = rank_groups(query, self.table, Some(best_rows), |round| {
             let part = round.get_vector_part().expect("the search has a vector");
             let vector_hits = self.view.find_nearest_rows(&part, self.table)?;
             let (rankings, _) = self.complete_rankings(round, &part, vector_hits)?;
+            components.record_rankings(&rankings, self.get_vector_scale());
             // A row that scores 0 by `fusion` is ranked by a fusion of the round, whose scores are
             // scaled into a range below those of the earlier rounds.
             let round_fusion = Fusion::new(&rankings, self.get_vector_scale(), round.k, weight);
@@ -60,8 +67,56 @@ impl TextSearch<'_> {
                     fusion.compute_scores(&self.add_missing_scores(&part, rankings)?);
                 scores.extend(first_scores.into_iter().filter(|&(_, score)| score > 0.0));
             }
-            Ok(rank_fused_scores(round, self.table, scores))
-        })
+            self.select_hits(round, &part, scores, components)
+        })?;
+        let slots = hits.iter().map(|hit| hit.item);
+        self.complete_vector_scores(slots.clone(), vector_part, &mut components.vector)?;
+        self.complete_text_scores(slots, &mut components.text)?;
+        Ok(hits)
+    }
+
+    /// Ranks by their fused `scores` the rows within `query.min_vector_score`. Enough rows remain: the
+    /// vector ranking has at least `query.k`, and if one of those fails, so does each that it omits.
+    fn select_hits(
+        &self,
+        query: &SearchQuery<'_>,
+        vector_part: &SearchQuery<'_>,
+        mut scores: FxHashMap<Slot, f64>,
+        components: &mut ComponentScores,
+    ) -> Result<Ranking> {
+        if let Some(min_score) = query.min_vector_score {
+            let (scale, vector_scores) = (self.get_vector_scale(), &mut components.vector);
+            self.complete_vector_scores(scores.keys().copied(), vector_part, vector_scores)?;
+            let is_within = |&score: &f32| scale.is_within(score, min_score);
+            scores.retain(|slot, _| vector_scores.get(slot).is_some_and(is_within));
+        }
+        Ok(rank_fused_scores(query, self.table, scores))
+    }
+
+    /// Adds to `scores` those of `slots` that it lacks.
+    fn complete_vector_scores(
+        &self,
+        slots: impl Iterator<Item = Slot>,
+        vector_part: &SearchQuery<'_>,
+        scores: &mut FxHashMap<Slot, f32>,
+    ) -> Result<()> {
+        let missing_slots = Vec::from_iter(slots.filter(|slot| !scores.contains_key(slot)));
+        let hits = self.score_vectors(&missing_slots, vector_part)?;
+        scores.extend(iter_scores(&hits, self.get_vector_scale()));
+        Ok(())
+    }
+
+    /// Adds to `scores` those of `slots` that it lacks. A row without a query term scores 0.
+    fn complete_text_scores(
+        &self,
+        slots: impl Iterator<Item = Slot>,
+        scores: &mut FxHashMap<Slot, f32>,
+    ) -> Result<()> {
+        let missing_slots = Vec::from_iter(slots.filter(|slot| !scores.contains_key(slot)));
+        scores.extend(missing_slots.iter().map(|&slot| (slot, 0.0)));
+        let hits = self.score_texts(missing_slots)?;
+        scores.extend(iter_scores(&hits, ScoreScale::Similarity));
+        Ok(())
     }
 
     fn get_vector_scale(&self) -> ScoreScale {

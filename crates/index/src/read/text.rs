@@ -8,6 +8,7 @@ use tidegate_store::{Slot, TableView};
 use tidegate_text::{Bm25Query, HitSink, TermSet, hybrid};
 
 use super::count::MIN_PARALLEL_COUNT;
+use super::fusion::ComponentScores;
 use super::groups::rank_groups;
 use super::view::Ranking;
 use super::{ReadView, SearchQuery};
@@ -76,6 +77,7 @@ impl SearchQuery<'_> {
                     ..grouping
                 }),
                 text: None,
+                min_vector_score: None,
                 ..*self
             }),
         }
@@ -100,12 +102,14 @@ impl ReadView {
                 .is_some_and(|part| self.is_bulk(&part))
     }
 
-    /// Returns the best `query.k` rows or groups, on the scale [`ScoreScale::Similarity`].
+    /// Returns the best `query.k` rows or groups, on the scale [`ScoreScale::Similarity`]. A hybrid
+    /// search adds the scores of its hits to `components`.
     pub(super) fn rank_by_text(
         &self,
         query: &SearchQuery<'_>,
         text: &TextQuery,
         table: TableView<'_>,
+        components: &mut ComponentScores,
     ) -> Result<Ranking> {
         let index = self.get_text_index()?;
         let reader = match query.scope {
@@ -127,7 +131,7 @@ impl ReadView {
         };
         match vector_part {
             None => rank_groups(query, table, None, |round| Ok(search.rank_by_bm25(round))),
-            Some(vector_part) => search.rank_hybrid(query, &vector_part, text.weight),
+            Some(vector_part) => search.rank_hybrid(query, &vector_part, text.weight, components),
         }
     }
 

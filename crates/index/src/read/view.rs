@@ -17,7 +17,7 @@ use tidegate_store::disk::count_as_own_rows;
 use tidegate_store::{Row, Slot, Snapshot, StoredAttributes, TableView};
 
 use super::TextQuery;
-use super::fusion::resolve_shard_hits;
+use super::fusion::{ComponentScores, resolve_shard_hits};
 use super::groups::rank_groups;
 use super::search::Planner;
 use super::top_hits::{Criteria, TopHits};
@@ -80,6 +80,8 @@ pub struct SearchQuery<'a> {
     pub is_exact: bool,
     /// Leaves out hits that score worse: below it, or above it under `l2`.
     pub score_threshold: Option<f32>,
+    /// Leaves out the rows of a hybrid search whose vector scores worse, before the best `k` are taken.
+    pub min_vector_score: Option<f32>,
     /// Whether the caller has `k` hits within `score_threshold` from other shards. The search then
     /// does not look for worse rows to complete its own `k`.
     pub has_score_bound: bool,
@@ -108,6 +110,10 @@ pub struct Hit<'a> {
     pub score: f32,
     /// See [`ScoreScale::to_tiny_score`].
     pub tiny_score: f64,
+    /// In a hybrid search, the `score` that the row has without the text.
+    pub vector_score: Option<f32>,
+    /// In a hybrid search, the BM25 score.
+    pub text_score: Option<f32>,
     /// When this version was written.
     pub commit_timestamp: Timestamp,
     /// The row's attributes.
@@ -284,9 +290,10 @@ impl ReadView {
         query: &SearchQuery<'_>,
     ) -> Result<impl ExactSizeIterator<Item = Hit<'a>> + use<'a>> {
         let table = self.get_table()?;
+        let mut components = ComponentScores::default();
         let (mut hits, scale): (_, ScoreScale) = match query.text {
             Some(text) => (
-                self.rank_by_text(query, text, table)?,
+                self.rank_by_text(query, text, table, &mut components)?,
                 ScoreScale::Similarity,
             ),
             None => (
@@ -307,6 +314,8 @@ impl ReadView {
                 id: row.id,
                 score: get_score(hit.rank),
                 tiny_score: scale.to_tiny_score(hit.rank.get_distance()),
+                vector_score: components.vector.get(&hit.item).copied(),
+                text_score: components.text.get(&hit.item).copied(),
                 commit_timestamp: row.commit_timestamp,
                 attributes: row.attributes,
             }

@@ -233,6 +233,8 @@ pub struct HitRef<'a> {
     pub commit_timestamp: u64,
     pub attributes: Cow<'a, str>,
     pub tiny_score: f64,
+    pub vector_score: Option<f32>,
+    pub text_score: Option<f32>,
 }
 
 impl From<&HitRef<'_>> for crate::Hit {
@@ -243,6 +245,8 @@ impl From<&HitRef<'_>> for crate::Hit {
             commit_timestamp: hit.commit_timestamp,
             attributes: hit.attributes.to_string(),
             tiny_score: hit.tiny_score,
+            vector_score: hit.vector_score,
+            text_score: hit.text_score,
         }
     }
 }
@@ -323,6 +327,12 @@ fn encode_hits(hits: &[HitRef<'_>], buffer: &mut Vec<u8>) {
             encode_text(4, &hit.attributes, buffer);
             if hit.tiny_score != 0.0 {
                 prost::encoding::double::encode(5, &hit.tiny_score, buffer);
+            }
+            if let Some(score) = &hit.vector_score {
+                prost::encoding::float::encode(6, score, buffer);
+            }
+            if let Some(score) = &hit.text_score {
+                prost::encoding::float::encode(7, score, buffer);
             }
         });
     }

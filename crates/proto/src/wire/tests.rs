@@ -25,6 +25,7 @@ fn create_search() -> SearchRequest {
         }),
         id: "row".into(),
         score_threshold: Some(0.5),
+        min_vector_score: Some(0.25),
         options: Some(ReadOptions {
             token: "token".into(),
             timeout_ms: Some(7),
@@ -159,12 +160,14 @@ fn the_collection_of_a_request_is_found_without_decoding() {
 fn borrowed_responses_encode_like_the_generated_messages() {
     for length in (0..140).chain(8150..8200).chain([20_000, 3 << 20]) {
         let attributes = "x".repeat(length);
-        let hits = [0.0, 1e-50].map(|tiny_score| HitRef {
+        let hits = [(0.0, None), (1e-50, Some(0.0))].map(|(tiny_score, text_score)| HitRef {
             id: "row",
             score: 0.5,
             commit_timestamp: 9,
             attributes: attributes.as_str().into(),
             tiny_score,
+            vector_score: text_score.map(|_| 0.25),
+            text_score,
         });
         let mut partial = PartialResult {
             collection_id: 4,

@@ -68,6 +68,9 @@ define_search_types! {
     group_size: Option<Integer>,
     /// Leaves out hits that score below it, or above it under `l2`.
     score_threshold: Option<f32>,
+    /// For `text` with `vector` or `id`: leaves out rows whose `vector_score` is below it, or above it
+    /// under `l2`, before the best `k` are taken.
+    min_vector_score: Option<f32>,
     #[schema(value_type = Option<TextQuery>)]
     text: Option<Object<TextQuery>>,
 }
@@ -105,6 +108,7 @@ macro_rules! convert_search {
             group_by: NonEmptyString::into_text($source.group_by),
             group_size: $source.group_size.map(|size| size.0),
             score_threshold: $source.score_threshold,
+            min_vector_score: $source.min_vector_score,
             text: $source.text.map(Into::into),
         }
     };
@@ -115,6 +119,14 @@ struct Hit {
     id: String,
     /// Cosine similarity, dot product or Euclidean distance. With `text`, the BM25 or fused score.
     score: f32,
+    /// For `text` with `vector` or `id`: the `score` that the row has in a search without the text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    vector_score: Option<f32>,
+    /// For `text` with `vector` or `id`: the row's BM25 score, which is 0 without a query term.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    text_score: Option<f32>,
     commit_timestamp: Timestamp,
     /// Absent if `include_attributes` is false.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -127,6 +139,8 @@ impl From<proto::Hit> for Hit {
         Self {
             id: hit.id,
             score: hit.score,
+            vector_score: hit.vector_score,
+            text_score: hit.text_score,
             commit_timestamp: Timestamp(hit.commit_timestamp),
             attributes: StoredJson::from_text(hit.attributes),
         }

@@ -6,6 +6,7 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use prost::Message;
 use serde::Deserialize;
+use tidegate_core::ClusterVersion;
 use tidegate_core::limits::{DEFAULT_READ_TIMEOUT_MS, DEFAULT_WRITE_TIMEOUT_MS};
 use tidegate_proto::{self as proto, ReadOperation, WriteOperation};
 
@@ -85,8 +86,15 @@ impl Operation {
     }
 }
 
+/// Returns `None` if a peer of the previous release would ignore a field of `request`.
+fn check_required_version(request: impl proto::Operation) -> Option<()> {
+    (request.into_body().get_required_version() <= ClusterVersion::OLDEST_ACTIVE).then_some(())
+}
+
 fn decode_read<R: ReadOperation + Message + Default>(bytes: &[u8]) -> Option<Options> {
-    let options = std::mem::take(R::decode(bytes).ok()?.get_options_mut());
+    let mut request = R::decode(bytes).ok()?;
+    let options = std::mem::take(request.get_options_mut());
+    check_required_version(request)?;
     (options.on_lag() == proto::OnLag::Auto && !options.is_forwarded).then(|| Options {
         timeout_ms: options.timeout_ms,
         ..Options::default()
@@ -94,10 +102,29 @@ fn decode_read<R: ReadOperation + Message + Default>(bytes: &[u8]) -> Option<Opt
 }
 
 fn decode_write<W: WriteOperation + Message + Default>(bytes: &[u8]) -> Option<Options> {
-    let options = std::mem::take(W::decode(bytes).ok()?.get_options_mut());
+    let mut request = W::decode(bytes).ok()?;
+    let options = std::mem::take(request.get_options_mut());
+    check_required_version(request)?;
     Some(Options {
         timeout_ms: options.timeout_ms,
         request_id: Some(options.request_id),
         ..Options::default()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_that_a_peer_may_ignore_prevents_forwarding() {
+        for min_vector_score in [None, Some(0.5)] {
+            let search = proto::SearchRequest {
+                min_vector_score,
+                ..Default::default()
+            };
+            let options = decode_read::<proto::SearchRequest>(&search.encode_to_vec());
+            assert_eq!(options.is_some(), min_vector_score.is_none());
+        }
+    }
 }

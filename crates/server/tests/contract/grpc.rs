@@ -145,7 +145,7 @@ async fn unary_calls_cover_every_basic_operation() {
         score: 6.0,
         commit_timestamp: written.commit_timestamp,
         attributes: r#"{"a":1}"#.to_owned(),
-        tiny_score: 0.0,
+        ..Hit::default()
     };
     assert_eq!(found.hits, [expected]);
     assert!(found.receipt.unwrap().watermark >= written.commit_timestamp);

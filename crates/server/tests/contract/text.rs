@@ -303,6 +303,95 @@ async fn a_group_of_a_hybrid_search_has_the_rows_between_the_rounds_of_a_ranking
     .await;
 }
 
+/// Writes 1,000 rows in groups of 5. The text "refund" ranks the rows from 900 first, then those from
+/// 100 to 109, then the others from 2 on. Rows 0 and 1 lack it.
+async fn write_refund_rows(node: &TestNode) {
+    let create_attributes = |index: usize| {
+        let body = match index {
+            0..2 => "hello",
+            900.. => "refund refund refund",
+            100..110 => "refund refund hello",
+            _ => "refund hello hello",
+        };
+        json!({"body": body, "group": index / 5, "index": index})
+    };
+    write_indexed_rows(node, (0..1_000).map(create_attributes)).await;
+}
+
+async fn search_hits(node: &TestNode, search: &Value) -> Vec<Value> {
+    let reply = send_strong_read(node, SEARCH, search.clone()).await;
+    serde_json::from_value(reply.expect_success()["hits"].take()).unwrap()
+}
+
+#[tokio::test]
+async fn hybrid_hits_have_the_scores_of_the_separate_searches() {
+    check_each_topology(async |node| {
+        write_refund_rows(node).await;
+        // The first weight selects rows that only the vector ranking has, the second the opposite.
+        for (weight, group_by) in [(0.1, None), (0.9, None), (0.9, Some("group"))] {
+            let text = json!({"query": "refund", "weight": weight});
+            let search = json!({"vector": [1, 0], "text": text, "k": 4, "group_by": group_by, "exact": true});
+            let hits = search_hits(node, &search).await;
+            assert_eq!(hits.len(), 4);
+            for hit in hits {
+                let index: usize = hit["id"].as_str().unwrap().parse().unwrap();
+                for (field, mut search) in [
+                    ("vector_score", json!({"vector": [1, 0], "exact": true})),
+                    ("text_score", json!({"text": {"query": "refund"}})),
+                ] {
+                    (search["k"], search["filter"]) = (json!(1), json!({"index": index}));
+                    let separate = search_hits(node, &search).await.pop();
+                    assert!(separate.iter().all(|hit| hit.get(field).is_none()));
+                    let expected = separate.map_or(0.0, |hit| hit["score"].as_f64().unwrap());
+                    let actual = hit[field].as_f64().unwrap();
+                    assert!((actual - expected).abs() < 1e-6, "{hit}: {expected}");
+                }
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn min_vector_score_drops_rows_before_the_best_are_taken() {
+    check_each_topology(async |node| {
+        write_refund_rows(node).await;
+        // Returns a search that admits the rows below `row_count`.
+        let create_search = |row_count: u16, k: usize| {
+            let min_score = ((f32::from(row_count) - 0.5) / 500.0).cos();
+            let text = json!({"query": "refund", "weight": 0.9});
+            json!({"vector": [1, 0], "text": text, "k": k, "min_vector_score": min_score, "exact": true})
+        };
+        // With this `k`, the text ranking ends among the rows that have the term once.
+        let mut unlimited = create_search(1_000, 60);
+        unlimited["min_vector_score"].take();
+        let all_hits = search_hits(node, &unlimited).await;
+        assert_eq!(all_hits[0]["id"], "900");
+        for row_count in [7, 103, 903] {
+            let search = create_search(row_count, 60);
+            let hits = search_hits(node, &search).await;
+            assert_eq!(hits.len(), usize::from(row_count).min(60));
+            let is_within = |hit: &&Value| hit["attributes"]["index"].as_u64() < Some(row_count.into());
+            assert!(hits.iter().all(|hit| is_within(&hit)));
+            let expected = Vec::from_iter(all_hits.iter().filter(is_within).cloned());
+            assert_eq!(hits[..expected.len()], expected);
+        }
+        assert_eq!(search_ids(node, create_search(103, 60)).await[..3], ["100", "101", "102"]);
+
+        let mut grouped = create_search(7, 3);
+        (grouped["group_by"], grouped["group_size"]) = (json!("group"), json!(4));
+        let mut unrelated = create_search(7, 3);
+        (unrelated["vector"], unrelated["exact"]) = (json!([0, -1]), json!(false));
+        let batch = json!({"searches": [grouped, unrelated]});
+        let batch = send_strong_read(node, BATCH_SEARCH, batch).await.expect_success();
+        let mut ids = get_ids(&batch["results"][0]["hits"]);
+        ids.sort_unstable();
+        assert_eq!(ids, ["0", "1", "2", "3", "5", "6"]);
+        assert_eq!(batch["results"][1]["hits"], json!([]));
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_code_that_no_hit_has_does_not_raise_the_weight_of_the_text() {
     check_each_topology(async |node| {
@@ -378,6 +467,18 @@ async fn invalid_text_searches_are_refused() {
         (json!({"text": {"query": ""}}), "text.query"),
         (json!({"text": {"query": "a".repeat(16_385)}}), "16384"),
         (json!({"text": "a"}), "text"),
+        (
+            json!({"text": {"query": "a"}, "min_vector_score": 0.5}),
+            "min_vector_score 0.5 needs",
+        ),
+        (
+            json!({"vector": [1, 0], "min_vector_score": 0.5}),
+            "min_vector_score 0.5 needs",
+        ),
+        (
+            json!({"text": {"query": "a"}, "vector": [1, 0], "min_vector_score": "0.5"}),
+            "min_vector_score",
+        ),
     ] {
         search["k"] = json!(1);
         send_strong_read(&node, SEARCH, search)

@@ -16,6 +16,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"but the collection has dimension",
             r"is a zero vector",
             r"has no text_attributes|a search with text takes no score_threshold",
+            r"min_vector_score \S+ needs both text and a vector",
             r"(text_attributes\[\d+\]|text\.query) size in bytes must be",
             r"a second time in one write",
             r"number of ids \(upserts plus deletes",

@@ -48,6 +48,8 @@ pub(crate) fn find_hits<'a>(
             commit_timestamp: hit.commit_timestamp.0,
             attributes,
             tiny_score: hit.tiny_score,
+            vector_score: hit.vector_score,
+            text_score: hit.text_score,
         });
     }
     for (index, stored) in long_attributes {

@@ -221,8 +221,22 @@ fn parse_search(search: Search<'_>, has_text: bool) -> Result<Option<Filter>> {
     validate_range("k", query.k, 1, MAX_K)?;
     if let Some(threshold) = query.score_threshold.filter(|_| has_text) {
         return Err(Error::invalid_argument(format!(
-            "a search with text takes no score_threshold, got {threshold}"
+            "a search with text takes no score_threshold, got {threshold}; with a vector or an id, \
+             it takes min_vector_score"
         )));
+    }
+    if let Some(score) = query.min_vector_score {
+        if !has_text || query.vector.is_empty() && query.id.is_none() {
+            return Err(Error::invalid_argument(format!(
+                "min_vector_score {score} needs both text and a vector or an id; a search without \
+                 text takes score_threshold"
+            )));
+        }
+        if !score.is_finite() {
+            return Err(Error::invalid_argument(format!(
+                "min_vector_score must be finite, got {score}"
+            )));
+        }
     }
     match query.id {
         None if has_text && query.vector.is_empty() => {}
@@ -253,6 +267,7 @@ macro_rules! borrow_search {
                 filter: $filter,
                 is_exact: $message.exact,
                 score_threshold: $message.score_threshold,
+                min_vector_score: $message.min_vector_score,
                 ..SearchQuery::default()
             },
             filter: &$message.filter,
