@@ -83,6 +83,22 @@ def test_release_0_3_gets_no_field_that_it_would_ignore(network: Network) -> Non
     assert len(node.writes) == 1
 
 
+def test_release_0_4_gets_no_limit_that_it_would_ignore(network: Network) -> None:
+    [node] = start_nodes(network, 7, URLS[:1])
+    node.max_cluster_version = 4
+    with Client(URLS[0], discover_members=False) as client:
+        session = client.create_session()
+        calls: list[Callable[[], object]] = [
+            lambda: session.search("notes", [1], text="refund", min_vector_score=0),
+            lambda: session.search_batch("notes", [[1]], texts=["refund"], min_vector_score=0),
+            lambda: session.delete("notes", ["a"], max_deleted_count=0),
+        ]
+        for call in calls:
+            with pytest.raises(TidegateError, match="requires cluster version 5"):
+                call()
+    assert node.writes == []
+
+
 def test_seed_that_refuses_the_key_fails_no_request(network: Network) -> None:
     start_nodes(network, 7, URLS[:3])[2].is_key_refused = True
     # A new client sends its first request to a random seed.

@@ -218,3 +218,18 @@ def test_hybrid_hits_have_both_scores_and_honor_min_vector_score(session: Sessio
     assert batch.results == [[near]]
     with pytest.raises(TidegateError, match="min_vector_score must be finite"):
         session.search(name, [0, 0], text="refund", min_vector_score=math.nan)
+
+
+def test_max_deleted_count_covers_the_whole_delete(store: TidegateVectorStore) -> None:
+    store.add_texts(["refund", "invoice"], [{"team": "billing"}] * 2, ids=["0", "10000"])
+    with pytest.raises(TidegateError, match=r"FAILED_PRECONDITION.*max_deleted_count is 1"):
+        store.delete(filter={"team": "billing"}, max_deleted_count=1)
+    with pytest.raises(TidegateError, match=r"FAILED_PRECONDITION.*max_deleted_count is 0"):
+        store.session.write(store.collection, deletes=["0"], max_deleted_count=0)
+    with pytest.raises(TidegateError, match="max_deleted_count must be an integer"):
+        store.delete(["0"], max_deleted_count=-1)
+    # Each of two batches would be within the limit.
+    with pytest.raises(TidegateError, match="number of ids"):
+        store.delete(list(map(str, range(10_001))), max_deleted_count=1)
+    result = store.session.delete(store.collection, filter={"team": "billing"}, max_deleted_count=2)
+    assert result.deleted_count == 2

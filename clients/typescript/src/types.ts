@@ -57,6 +57,8 @@ export interface WriteOptions extends RequestOptions {
 export interface RowWriteOptions extends WriteOptions {
   /** The write fails with `FAILED_PRECONDITION` unless all of them hold. */
   conditions?: readonly Condition[] | undefined;
+  /** The write fails with `FAILED_PRECONDITION` if it would delete more rows. */
+  maxDeletedCount?: number | undefined;
 }
 
 export interface Condition {

@@ -130,6 +130,18 @@ for (const topology of ["unsharded", "sharded"]) {
     assert.deepEqual(listIds(near.hits), ["a", "b"]);
   });
 
+  test(`a delete past maxDeletedCount changes nothing (${topology})`, async () => {
+    const { notes } = await createFixture<Ticket>(getCluster());
+    await notes.upsert(TICKETS, LONG_TIMEOUT);
+    const deleteRows = (maxDeletedCount: number) =>
+      notes.delete({ filter: { team: "billing" } }, { ...LONG_TIMEOUT, maxDeletedCount });
+    await assert.rejects(deleteRows(1), {
+      code: "FAILED_PRECONDITION",
+      message: /max_deleted_count is 1/,
+    });
+    assert.equal((await deleteRows(2)).deletedCount, 2);
+  });
+
   test(`searches take every option (${topology})`, async () => {
     const { notes } = await createFixture<Ticket>(getCluster());
     await notes.upsert(TICKETS, LONG_TIMEOUT);

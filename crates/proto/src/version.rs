@@ -23,6 +23,7 @@ impl request::Body {
             Self::BatchSearch(batch) => {
                 (batch.searches.iter()).any(|search| search.min_vector_score.is_some())
             }
+            Self::Write(write) => write.max_deleted_count.is_some(),
             _ => false,
         };
         if requires_version_5 {

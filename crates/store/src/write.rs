@@ -1,7 +1,8 @@
 //! Decides and applies the row changes of one command.
 //!
-//! [`WritePlan::prepare`] makes every check, and [`WritePlan::apply`] cannot fail, so a write is
-//! atomic. The accepting node has already made the checks that need no state. They are repeated
+//! [`WritePlan::prepare`] makes every check but that of `max_deleted_count`, which [`WritePlan::apply`]
+//! makes before its first change, so a write is atomic.
+//! The accepting node has already made the checks that need no state. They are repeated
 //! here, because the tables and indexes rely on them.
 
 mod cost;
@@ -28,7 +29,7 @@ use self::update::{compute_attributes, stage_update};
 use crate::exit_on_uninterpretable_entry;
 use crate::filter_matcher::FilterMatcher;
 use crate::pins::PinRegistry;
-use crate::table::{FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+use crate::table::{FilterMatches, FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
 
 /// Replaying a filter on one slot takes about as long as replaying this many bytes of upserts.
 const FILTER_SCAN_BYTES_PER_SLOT: usize = 16;
@@ -122,6 +123,7 @@ pub(crate) struct WritePlan<'a> {
     /// The conditional deletes whose row matches.
     matched_deletes: Vec<&'a str>,
     updated_rows: Vec<UpdatedRow<'a>>,
+    max_deleted_count: Option<u32>,
     filters: Option<Arc<WriteFilters>>,
 }
 
@@ -171,6 +173,7 @@ impl<'a> WritePlan<'a> {
             deletes: &write.deletes,
             matched_deletes: Vec::new(),
             updated_rows: Vec::new(),
+            max_deleted_count: None,
             filters: None,
         })
     }
@@ -233,12 +236,52 @@ impl<'a> WritePlan<'a> {
                 plan.matched_deletes.push(id);
             }
         }
+        plan.max_deleted_count = changes.max_deleted_count;
         plan.filters = Some(filters);
         Ok(plan)
     }
 
     pub fn get_scope(&self) -> Option<&FilterMatcher> {
         self.filters.as_ref()?.scope.as_ref()
+    }
+
+    /// Returns the rows that match `delete_filter`, if the write has one.
+    #[inline]
+    fn find_filter_matches(
+        &self,
+        table: &TableWriter,
+        preparation: &mut Preparation,
+        registry: &PinRegistry,
+    ) -> Option<FilterMatches> {
+        let matcher = self.filters.as_ref()?.delete_filter.as_ref()?;
+        let start_scan = || FilterScan::start(table, matcher, Duration::MAX, registry);
+        let scan = preparation.scan.take().unwrap_or_else(start_scan);
+        Some(scan.finish(table, matcher))
+    }
+
+    /// Returns `FAILED_PRECONDITION` if `filter_matches` and the deletes by id are over `max_count` rows.
+    fn check_deleted_count(
+        &self,
+        table: &TableWriter,
+        filter_matches: Option<&FilterMatches>,
+        max_count: u32,
+    ) -> Result<()> {
+        let ids = self.deletes.iter().chain(&self.matched_deletes);
+        let mut slots = Vec::from_iter(ids.filter_map(|id| table.find_live_slot(id)));
+        if let Some(matches) = filter_matches {
+            slots.extend(matches.iter_live_slots(table));
+        }
+        // It merges the few ascending runs of a scan in linear time.
+        slots.sort();
+        slots.dedup();
+        if slots.len() <= max_count as usize {
+            return Ok(());
+        }
+        let message = format!(
+            "max_deleted_count is {max_count}, but the write's deleted_count would be {}",
+            slots.len()
+        );
+        Err(Error::new(ErrorCode::FailedPrecondition, message))
     }
 
     #[inline]
@@ -248,7 +291,11 @@ impl<'a> WritePlan<'a> {
         preparation: &mut Preparation,
         timestamp: Timestamp,
         registry: &PinRegistry,
-    ) -> WriteEffects {
+    ) -> Result<WriteEffects> {
+        let filter_matches = self.find_filter_matches(table, preparation, registry);
+        if let Some(max_count) = self.max_deleted_count {
+            self.check_deleted_count(table, filter_matches.as_ref(), max_count)?;
+        }
         let (mut derived_bytes, mut scan_cost_bytes, row_count) = (0, 0, table.get_row_count());
         // At cluster version 1, the filter can delete the row whose vector an update keeps.
         let mut updated_slots = Vec::with_capacity(self.updated_rows.len());
@@ -266,16 +313,8 @@ impl<'a> WritePlan<'a> {
             derived_bytes += slot.size_bytes;
             updated_slots.push(slot);
         }
-        if let Some(matcher) = self
-            .filters
-            .as_ref()
-            .and_then(|filters| filters.delete_filter.as_ref())
-        {
-            let scan = preparation
-                .scan
-                .take()
-                .unwrap_or_else(|| FilterScan::start(table, matcher, Duration::MAX, registry));
-            scan.delete_matches(table, matcher, timestamp);
+        if let Some(matches) = filter_matches {
+            matches.delete_rows(table, timestamp);
             // A replay can precede the indexes, and then scans every slot.
             scan_cost_bytes =
                 table.get_shared().slots.get_slot_count() as usize * FILTER_SCAN_BYTES_PER_SLOT;
@@ -307,11 +346,11 @@ impl<'a> WritePlan<'a> {
             prefetch_group(table, &self.updated_rows, index, |row| row.id);
             table.commit_row(self.updated_rows[index].id, slot, timestamp);
         }
-        WriteEffects {
+        Ok(WriteEffects {
             deleted_count,
             derived_bytes,
             scan_cost_bytes,
-        }
+        })
     }
 }
 

@@ -87,6 +87,8 @@ def _get_required_version(request: messages.Request) -> int:
             read = getattr(request, kind)
             requires_version_4 = any(map(read.HasField, ("include_attributes", "attribute_names")))
         case "write":
+            if request.write.HasField("max_deleted_count"):
+                return 5
             requires_version_4 = any(condition.collection for condition in request.write.conditions)
         case _:
             requires_version_4 = bool(

@@ -67,6 +67,11 @@ def _add_conditions(request: messages.WriteRequest, conditions: Conditions) -> N
         request.conditions.add(collection=collection, id=id, commit_timestamp=commit_timestamp)
 
 
+def _set_max_deleted_count(request: messages.WriteRequest, count: int | None) -> None:
+    if count is not None:
+        request.max_deleted_count = encoding.convert_unsigned("max_deleted_count", count)
+
+
 def create_collection(
     collection: str,
     dimension: int,
@@ -154,6 +159,7 @@ def write(
     updates: Mapping[str, Attributes] | None = None,
     deletes: Iterable[RowId] = (),
     delete_filter: Filter | None = None,
+    max_deleted_count: int | None = None,
     conditions: Conditions | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
@@ -167,6 +173,8 @@ def write(
         updates: Attributes to merge into existing rows, by id. `None` removes a key.
         deletes: The rows to delete.
         delete_filter: Also deletes every row that matches before this write, in `deletes` or not.
+        max_deleted_count: If the write would delete more rows, nothing changes and the error is
+            `FAILED_PRECONDITION`.
         conditions: The `commit_timestamp` that each row must have, by id or by
             `(collection, id)`; 0 means absent. Otherwise nothing changes and the error is
             `FAILED_PRECONDITION`.
@@ -183,6 +191,7 @@ def write(
         encoding.convert_ids("updates", updates.keys()), updates.values(), strict=True
     ):
         request.updates.add(id=id, attributes=encode_attributes("updates", value))
+    _set_max_deleted_count(request, max_deleted_count)
     _add_conditions(request, conditions or {})
     return call
 
@@ -223,12 +232,14 @@ def delete(
     ids: Iterable[RowId] | EllipsisType = ...,
     *,
     filter: Filter | None = None,
+    max_deleted_count: int | None = None,
     conditions: Conditions | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Delete the rows `ids`, or those that match `filter`, atomically. Absent ids are ignored.
 
     Given both, it deletes only those of `ids` that match `filter`, so none if `ids` is empty.
+    `write` describes the other arguments.
     """
     request, call = create_write_call(collection, (), options)
     filter_text = encode_delete_filter("delete_filter", filter)
@@ -239,5 +250,6 @@ def delete(
         request.delete_if.filter = filter_text
     else:
         request.deletes.extend(id_list)
+    _set_max_deleted_count(request, max_deleted_count)
     _add_conditions(request, conditions or {})
     return call

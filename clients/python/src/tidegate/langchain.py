@@ -437,13 +437,17 @@ class TidegateVectorStore(VectorStore):
     ) -> bool:
         """Delete the documents `ids`, or those that match `filter`. Given both, both must hold.
 
-        `kwargs` are those of `Session.delete`. With `conditions` or `request_id` it is one write,
-        of at most 10,000 ids.
+        `kwargs` are those of `Session.delete`. With `conditions`, `max_deleted_count` or
+        `request_id` it is one write, of at most 10,000 ids.
         """
         if ids is None and filter is None:
             raise ValueError("delete needs ids or filter")
         session = self._select_session(session)
-        is_single_write = kwargs.get("conditions") or kwargs.get("request_id")
+        is_single_write = (
+            kwargs.get("conditions")
+            or kwargs.get("request_id")
+            or kwargs.get("max_deleted_count") is not None
+        )
         try:
             if ids is None:
                 session.delete(self.collection, filter=filter, **kwargs)

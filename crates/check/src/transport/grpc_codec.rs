@@ -124,6 +124,7 @@ fn encode_mutation(
                     });
             request::Body::Write(proto::WriteRequest {
                 read_watermark: None,
+                max_deleted_count: None,
                 collection,
                 upserts: upserts.collect(),
                 deletes: format_ids(changes.get_unconditional_deletes()),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tidegate_client::ConnectionOptions;
+use tidegate_proto::{ConditionalDelete, Upsert, WriteRequest};
 
 use crate::harness::*;
 
@@ -91,6 +92,44 @@ async fn deleted_collection_is_logged() {
     session.delete_collection("notes").await.unwrap();
     node.wait_for_line(&["deleted a collection", "notes", "admin_key[0]"]);
     assert_eq!(node.read_log().matches("deleted a collection").count(), 1);
+}
+
+#[tokio::test]
+async fn only_large_deletes_are_logged() {
+    let node = LoggedNode::start(TempDir::new().unwrap(), &[]);
+    let options = ConnectionOptions {
+        api_key: Some(ADMIN_KEY.to_owned()),
+        ..Default::default()
+    };
+    let session = connect(&node.url, options).await;
+    save_note(&session).await;
+    let filter = r#"{"status":"spam"}"#;
+    let list_ids = |count: u64| Vec::from_iter((0..count).map(|id| id.to_string()));
+    let create_row = |id| Upsert {
+        id,
+        vector: vec![1.0, 2.0],
+        attributes: filter.to_owned(),
+    };
+    let mut requests: [WriteRequest; 4] = Default::default();
+    requests[0].delete_filter = filter.to_owned();
+    requests[1].delete_filter = filter.to_owned();
+    requests[2].deletes = list_ids(1_001);
+    requests[3].delete_if = Some(ConditionalDelete {
+        ids: list_ids(1_002),
+        filter: filter.to_owned(),
+    });
+    for (row_count, mut request) in (999..).zip(requests) {
+        let rows = list_ids(row_count).into_iter().map(create_row);
+        session.upsert("notes", rows.collect()).await.unwrap();
+        request.collection = "notes".to_owned();
+        let response = session.write(request).await.unwrap();
+        assert_eq!(response.deleted_count, Some(row_count));
+        if row_count >= 1_000 {
+            let count = format!("deleted_count={row_count}");
+            node.wait_for_line(&["deleted many rows", "notes", "admin_key[0]", &count]);
+        }
+    }
+    assert!(!node.read_log().contains("deleted_count=999"));
 }
 
 #[test]

@@ -118,6 +118,42 @@ async fn release_0_3_gets_no_field_that_it_would_ignore() {
 }
 
 #[tokio::test]
+async fn release_0_4_gets_no_limit_that_it_would_ignore() {
+    let search = SearchRequest {
+        min_vector_score: Some(0.5),
+        ..SearchRequest::default()
+    };
+    let query = Query {
+        min_vector_score: Some(0.0),
+        ..Query::default()
+    };
+    let batch = BatchSearchRequest {
+        searches: vec![Query::default(), query],
+        ..BatchSearchRequest::default()
+    };
+    let write = WriteRequest {
+        max_deleted_count: Some(0),
+        ..WriteRequest::default()
+    };
+    for (max_cluster_version, expected_count) in [(4, 0), (5, 3)] {
+        let cluster = MockCluster::start(1).await;
+        cluster.nodes[0].lock().state.max_cluster_version = max_cluster_version;
+        cluster.nodes[0].lock().behavior = Behavior::Fail(Error::invalid_argument("received"));
+        let connection = Connection::new(&cluster.urls[0], &ConnectionOptions::default()).unwrap();
+        let errors = [
+            connection.call(search.clone()).await.unwrap_err(),
+            connection.call(batch.clone()).await.unwrap_err(),
+            connection.call(write.clone()).await.unwrap_err(),
+        ];
+        assert_eq!(cluster.count_received(), [expected_count]);
+        for error in errors {
+            let is_refused = error.code == ErrorCode::FailedPrecondition;
+            assert_eq!(is_refused, max_cluster_version == 4, "{error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_release_before_0_3_gets_no_request() {
     let cluster = MockCluster::start(1).await;
     cluster.nodes[0].lock().state.max_cluster_version = 0;

@@ -37,6 +37,9 @@ pub struct RowChanges<'a> {
     /// Gives `delete_filter` the meaning of cluster version 1, at which an update also restores a row
     /// that the filter deletes. Later versions refuse such an update.
     pub has_version_1_semantics: bool,
+    /// If the [`deleted_count`](super::CommandOutcome::deleted_count) would be greater, the result is
+    /// `FAILED_PRECONDITION`.
+    pub max_deleted_count: Option<u32>,
 }
 
 impl_tagged_fields!(RowChanges<'a> {
@@ -50,6 +53,7 @@ impl_tagged_fields!(RowChanges<'a> {
     8 => delete_if,
     9 => scope,
     10 => has_version_1_semantics,
+    11 => max_deleted_count,
 });
 
 /// The fields through this tag add nothing to the effect of `write`.

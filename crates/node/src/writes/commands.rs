@@ -202,6 +202,7 @@ impl LogWrite for WriteRequest {
                 .collect(),
             delete_if,
             scope: scope.as_ref().map(Scope::as_str),
+            max_deleted_count: self.max_deleted_count,
             // The node sets the cost and the bound once it has looked at the rows.
             ..RowChanges::default()
         };

@@ -61,8 +61,12 @@ impl LogNode {
             }
             Operation::ChangeRows(changes) => {
                 if version < ClusterVersion::CURRENT {
+                    let feature = match changes.max_deleted_count {
+                        Some(_) => "max_deleted_count",
+                        None => "the write",
+                    };
                     // This refusal precedes any part of a staged write.
-                    version.check_feature(changes.get_required_version(), "the write")?;
+                    version.check_feature(changes.get_required_version(), feature)?;
                     // A replica of an earlier release exits on a filter that it cannot parse.
                     for json in changes.delete_filter.into_iter().chain(changes.delete_if) {
                         Filter::parse_at_version(json, version)?;

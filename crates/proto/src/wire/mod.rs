@@ -45,6 +45,22 @@ impl EncodedRequest {
         &self.message[self.message.len() - self.body_length..]
     }
 
+    /// Returns false only if this `WriteRequest` is malformed or deletes fewer than `row_count` rows.
+    pub fn may_delete_rows(&self, row_count: usize) -> bool {
+        let mut max_count = 0;
+        let result = visit_fields(self.get_body(), |number, _, value| {
+            max_count += match number {
+                3 => 1,
+                6 => row_count,
+                // Each id of `delete_if` has at least three bytes.
+                7 => value.len() / 3,
+                _ => 0,
+            };
+            Ok(())
+        });
+        result.is_ok() && max_count >= row_count
+    }
+
     /// Returns the name of the collection, or no bytes if the request has none or is malformed.
     pub fn find_collection(&self) -> &[u8] {
         let field_numbers: &[u32] = match self.kind {

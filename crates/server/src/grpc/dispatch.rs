@@ -19,7 +19,7 @@ use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
 use super::pending::{Completion, PendingRequests};
 use crate::endpoint::OperationKind;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
-use crate::security::Caller;
+use crate::security::{Caller, MIN_LOGGED_DELETED_COUNT};
 use crate::service::Service;
 
 /// The searches of a batch run on one thread, and their responses leave together.
@@ -87,8 +87,12 @@ pub(super) fn split_frame(
             // Nor could those of a restore.
             let may_be_restore =
                 || kind == BatchKind::Write && STAGING_FINDER.find(request.get_body()).is_some();
+            // Nor could a large delete be logged.
+            let may_be_logged =
+                || kind == BatchKind::Write && request.may_delete_rows(MIN_LOGGED_DELETED_COUNT);
             size_bytes <= LARGE_PAYLOAD_BYTES
                 && !may_be_restore()
+                && !may_be_logged()
                 && (open_batches[kind as usize].is_some()
                     || (service.node.can_batch(kind) && is_authorized()))
         });

@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{NonEmptyString, Object, RawJson, Timestamp, deserialize_present};
+use super::json::{Integer, NonEmptyString, Object, RawJson, Timestamp, deserialize_present};
 use super::openapi::{Attributes, CollectionName, CollectionPath, Component, Filter, RowId};
 use super::options::{RowList, Vector, WriteResponse, convert_all, define_write_request};
 
@@ -123,6 +123,11 @@ define_write_request! {
         delete_filter: Option<RawJson>,
         #[schema(value_type = Option<ConditionalDelete>)]
         delete_if: Option<Object<ConditionalDelete>>,
+        /// If the write would delete more rows, it gives `FAILED_PRECONDITION` and changes nothing. Null
+        /// is refused.
+        #[schema(value_type = u32, required = false, maximum = 4_294_967_295_u32, example = 5000)]
+        #[serde(default, deserialize_with = "deserialize_present")]
+        max_deleted_count: Option<Integer>,
     }
 }
 
@@ -143,6 +148,7 @@ async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResu
         conditions: convert_all(RowList::into_elements(body.conditions)),
         delete_filter: RawJson::into_text(body.delete_filter),
         delete_if: body.delete_if.map(Into::into),
+        max_deleted_count: body.max_deleted_count.map(|count| count.0),
     };
     call.execute_body::<_, _, WriteResponse>(convert).await
 }

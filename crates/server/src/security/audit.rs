@@ -3,13 +3,18 @@
 use tidegate_core::ErrorCode;
 use tidegate_proto::{request, response};
 
+/// A write that deletes at least this many rows is logged.
+pub(crate) const MIN_LOGGED_DELETED_COUNT: usize = 1_000;
+
 /// A request in progress. It is logged when it is dropped, so also if its caller disconnects.
 pub(crate) struct AuditRecord {
     action: &'static str,
     subject: String,
     key: String,
-    /// `None` while the outcome is unknown.
+    /// Whether `action` has happened, or `None` while the outcome is unknown.
     is_applied: Option<bool>,
+    deleted_count: Option<u64>,
+    commit_timestamp: Option<u64>,
 }
 
 /// Returns what `request` does, and to what.
@@ -17,6 +22,9 @@ fn describe_request(request: &request::Body) -> Option<(&'static str, String)> {
     use request::Body;
     Some(match request {
         Body::DeleteCollection(request) => ("deleted a collection", request.collection.clone()),
+        Body::Write(request) if request.may_delete_rows(MIN_LOGGED_DELETED_COUNT) => {
+            ("deleted many rows", request.collection.clone())
+        }
         Body::CommitRestore(request) => {
             let names = Vec::from_iter(request.collections.iter().map(|entry| &*entry.name));
             ("restored collections", names.join(", "))
@@ -54,6 +62,8 @@ impl AuditRecord {
             subject,
             key: get_key_name()?,
             is_applied: None,
+            deleted_count: None,
+            commit_timestamp: None,
         })
     }
 
@@ -61,6 +71,12 @@ impl AuditRecord {
         self.is_applied = match response {
             response::Body::Error(error) => {
                 (error.code != ErrorCode::OutcomeUnknown.as_str()).then_some(false)
+            }
+            response::Body::Write(response) => {
+                self.commit_timestamp = Some(response.commit_timestamp);
+                self.deleted_count = response.deleted_count;
+                let is_large = |count| count >= MIN_LOGGED_DELETED_COUNT as u64;
+                Some(self.deleted_count.is_none_or(is_large))
             }
             _ => Some(true),
         };
@@ -70,8 +86,9 @@ impl AuditRecord {
 impl Drop for AuditRecord {
     fn drop(&mut self) {
         let (action, name, key) = (self.action, &self.subject, &self.key);
+        let (deleted_count, commit_timestamp) = (self.deleted_count, self.commit_timestamp);
         match self.is_applied {
-            Some(true) => tracing::info!(name, key, "{action}"),
+            Some(true) => tracing::info!(name, key, deleted_count, commit_timestamp, "{action}"),
             Some(false) => {}
             None => tracing::info!(name, key, "may have {action}"),
         }

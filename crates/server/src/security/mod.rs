@@ -11,7 +11,7 @@ mod refusals;
 mod stored_keys;
 mod tls;
 
-pub(crate) use audit::AuditRecord;
+pub(crate) use audit::{AuditRecord, MIN_LOGGED_DELETED_COUNT};
 pub(crate) use caller::{
     Authenticator, Caller, convert_lag_error, get_authorization, has_stored_key,
 };

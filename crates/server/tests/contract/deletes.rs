@@ -7,6 +7,7 @@ use tidegate_proto::{Condition, ConditionalDelete, WriteRequest};
 
 use crate::grpc::create_write_options;
 use crate::harness::*;
+use crate::text::check_each_topology;
 
 /// Starts a node with the rows `0` to `5`, whose attribute `parity` is 0 or 1.
 async fn start_node_with_rows() -> TestNode {
@@ -64,6 +65,65 @@ async fn a_write_and_its_repeat_report_the_deleted_rows() {
     let response = node.connect_unary().write(request).await.unwrap();
     assert_eq!(response.into_inner().deleted_count, Some(1));
     assert_eq!(count_rows(&node, json!({})).await, 1);
+}
+
+#[tokio::test]
+async fn a_write_past_max_deleted_count_changes_nothing() {
+    check_each_topology(async |node| {
+        let create_row =
+            |id: u32| json!({"id": id.to_string(), "vector": [1, 0], "attributes": {"number": id}});
+        let upserts = json!({"upserts": Value::from_iter((0..20).map(create_row))});
+        node.post(WRITE, upserts).await.expect_success();
+        let mut row_count = 20;
+        for (mut write, deleted_count) in [
+            (json!({"deletes": ["0", "absent"]}), 1),
+            (
+                json!({"delete_if": {"ids": ["1", "2", "9"], "filter": {"number": {"$lt": 3}}}}),
+                2,
+            ),
+            (
+                json!({"deletes": ["3", "19"], "delete_filter": {"number": {"$lt": 9}}}),
+                7,
+            ),
+        ] {
+            write["upserts"] = json!([create_row(100 + deleted_count)]);
+            write["max_deleted_count"] = json!(deleted_count - 1);
+            write["request_id"] = uuid::Uuid::now_v7().to_string().into();
+            let cause = format!("deleted_count would be {deleted_count}");
+            let reply = node.post(WRITE, &write).await;
+            reply.expect_error(409, "FAILED_PRECONDITION", &["max_deleted_count", &cause]);
+            write["max_deleted_count"] = json!(deleted_count);
+            let repeat = node.post(WRITE, &write).await;
+            repeat.expect_error(409, "FAILED_PRECONDITION", &["first result"]);
+            assert_eq!(count_rows(node, json!({})).await, row_count);
+
+            write["request_id"] = uuid::Uuid::now_v7().to_string().into();
+            let response = node.post(WRITE, &write).await.expect_success();
+            assert_eq!(response["deleted_count"], deleted_count);
+            row_count = row_count + 1 - deleted_count;
+        }
+        for limit in [
+            json!(null),
+            json!(-1),
+            json!(1.5),
+            json!("9"),
+            json!(1_u64 << 32),
+        ] {
+            let write = json!({"deletes": ["9"], "max_deleted_count": limit});
+            (node.post(WRITE, write).await).expect_invalid(&["max_deleted_count"]);
+        }
+        let request = WriteRequest {
+            collection: "notes".into(),
+            deletes: vec!["9".into()],
+            max_deleted_count: Some(0),
+            options: create_write_options(),
+            ..WriteRequest::default()
+        };
+        let status = node.connect_unary().write(request).await.unwrap_err();
+        assert_eq!(status.code(), tonic::Code::FailedPrecondition);
+        assert_eq!(count_rows(node, json!({})).await, row_count);
+    })
+    .await;
 }
 
 #[tokio::test]

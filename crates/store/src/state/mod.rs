@@ -352,7 +352,7 @@ impl State {
             Plan::NoChange => {}
             Plan::Write(key, plan) => {
                 let table = &mut self.tables[key];
-                let effects = plan.apply(table, &mut self.preparation, self.timestamp, registry);
+                let effects = plan.apply(table, &mut self.preparation, self.timestamp, registry)?;
                 self.effects.derived_bytes += effects.derived_bytes;
                 self.effects.scan_cost_bytes += effects.scan_cost_bytes;
                 deleted_count = Some(effects.deleted_count);

@@ -31,7 +31,8 @@ pub use stored_attributes::StoredAttributes;
 pub use stored_vector::StoredVector;
 use tidegate_core::{RowKey, Timestamp};
 pub(crate) use writer::{
-    COLLECTION_OVERHEAD_BYTES, FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows,
+    COLLECTION_OVERHEAD_BYTES, FilterMatches, FilterScan, PREFETCH_GROUP_SIZE, TableWriter,
+    prefetch_rows,
 };
 
 use crate::pins::Pin;

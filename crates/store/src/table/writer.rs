@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use tidegate_core::command::Upsert;
 use tidegate_core::{Timestamp, append_as_float16};
 
-pub(crate) use self::scan::FilterScan;
+pub(crate) use self::scan::{FilterMatches, FilterScan};
 use super::changed_slots::{ChangedSlots, SlotWords};
 use super::id_index::{IdIndexLoader, IdIndexWriter};
 use super::row_counts::BatchCount;
@@ -159,8 +159,14 @@ impl TableWriter {
 
     /// Returns the live version of the row `id`, including changes of the current batch.
     pub fn find_live_row(&self, id: &str) -> Option<Row<'_>> {
+        self.slots.get_row(self.find_live_slot(id)?)
+    }
+
+    /// Returns the slot of that version.
+    #[inline]
+    pub fn find_live_slot(&self, id: &str) -> Option<u32> {
         let slot = self.find_newest_slot(Tag::from_id(id), id)?;
-        self.slots.get_row(slot).filter(|_| self.is_live(slot))
+        self.is_live(slot).then_some(slot)
     }
 
     /// Returns the live rows, in slot order.

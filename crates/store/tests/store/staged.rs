@@ -113,6 +113,44 @@ fn an_update_of_a_deleted_row_is_refused_except_in_a_command_of_version_1() {
 }
 
 #[test]
+fn max_deleted_count_counts_each_row_that_the_commit_would_delete_once() {
+    for budget_us in [None, Some(1), Some(10_000)] {
+        for max_deleted_count in [99, 100] {
+            let (store, mut writer) = Store::open_in_memory();
+            create_rows(&mut writer, 100, 2);
+            let mut changes = create_changes(Some(r#"{"value":1}"#), &["1"]);
+            changes.write.deletes.extend(["0", "50", "absent"]);
+            (changes.write.upserts).push(Upsert::new("new", &[1.0, 0.0], r#"{"value":1}"#));
+            changes.conditional_deletes.extend(["2", "3", "51"]);
+            changes.delete_if = Some(r#"{"value":{"$lt":3}}"#);
+            changes.max_deleted_count = Some(max_deleted_count);
+            upsert_rows(&mut writer, 1..2, 2, 2);
+            apply(&mut writer, &encode_part(1, 0, &changes)).unwrap();
+            if let Some(budget_us) = budget_us {
+                run_step(&mut writer, 1, budget_us);
+            }
+            // Rows 1 and 3 are kept, row 60 has two matching versions, and rows 100 and 101 are new.
+            upsert_rows(&mut writer, 0..3, 2, 2);
+            upsert_rows(&mut writer, 3..4, 3, 2);
+            upsert_rows(&mut writer, 60..61, 1, 2);
+            upsert_rows(&mut writer, 100..102, 1, 2);
+            let checksum = writer.compute_checksum().rows;
+            let result = execute_command(&mut writer, &encode_commit(1, 1));
+            if max_deleted_count == 100 {
+                assert_eq!(result.unwrap().deleted_count, Some(100));
+                assert_eq!(count_rows(&store), 3);
+                continue;
+            }
+            let error = result.unwrap_err();
+            assert_eq!(error.code, ErrorCode::FailedPrecondition);
+            assert!(error.message.ends_with("would be 100"), "{error}");
+            assert_eq!(writer.compute_checksum().rows, checksum);
+            assert_eq!(count_rows(&store), 102);
+        }
+    }
+}
+
+#[test]
 fn a_dotted_name_has_the_meaning_of_the_version_at_the_commit() {
     for (version, expected_count) in [(ClusterVersion::V3, 1), (ClusterVersion::V4, 2)] {
         for is_prepared in [false, true] {
@@ -252,6 +290,7 @@ fn generate_staged_write(
         create_changes(None, &ids[..random.random_range(0..3)]),
     ];
     parts[0].delete_if = Some(&delete_if);
+    parts[0].max_deleted_count = write_id.is_multiple_of(4).then_some(write_id as u32 % 19);
     for (part, ids) in parts.iter_mut().zip(ids[3..].chunks(12)) {
         part.write.upserts.extend(
             ids[..8]

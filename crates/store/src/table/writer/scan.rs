@@ -31,6 +31,16 @@ struct MatchedVersion {
     commit_timestamp: Timestamp,
 }
 
+impl MatchedVersion {
+    fn is_live(&self, table: &TableWriter) -> bool {
+        let unchanged = Lifetime {
+            commit_timestamp: self.commit_timestamp,
+            expiry_timestamp: Timestamp::MAX,
+        };
+        table.shared.slots.get_lifetime(self.version.slot) == unchanged
+    }
+}
+
 /// Every live row that matches is in `matches`, is untested, or was inserted in the current batch.
 pub(crate) struct FilterScan {
     untested_range: Range<u32>,
@@ -189,15 +199,29 @@ impl FilterScan {
         self.matches.push(matches);
     }
 
-    /// Tests the remaining slots, and deletes the matching rows that are still live.
-    pub fn delete_matches(
-        mut self,
-        table: &mut TableWriter,
-        matcher: &FilterMatcher,
-        timestamp: Timestamp,
-    ) {
+    /// Tests the remaining slots. No row may be committed until the matches are used.
+    pub fn finish(mut self, table: &TableWriter, matcher: &FilterMatcher) -> FilterMatches {
         self.add_slots(&table.inserted_slots);
         self.test_slots(table, matcher, &mut { Duration::MAX });
+        FilterMatches {
+            matches: self.matches,
+        }
+    }
+}
+
+/// Has every live row that matches a filter, some several times, and versions that have expired since.
+pub(crate) struct FilterMatches {
+    matches: Vec<Vec<MatchedVersion>>,
+}
+
+impl FilterMatches {
+    /// Returns the slots of the live rows, which can repeat.
+    pub fn iter_live_slots(&self, table: &TableWriter) -> impl Iterator<Item = u32> {
+        let matches = self.matches.iter().flatten();
+        (matches.filter(|matched| matched.is_live(table))).map(|matched| matched.version.slot)
+    }
+
+    pub fn delete_rows(self, table: &mut TableWriter, timestamp: Timestamp) {
         let match_count = self.matches.iter().map(Vec::len).sum();
         table.expired_versions.reserve(match_count);
         table.expired_slots.reserve(match_count);
@@ -206,11 +230,7 @@ impl FilterScan {
                 if let Some(later) = matches.get(index + PREFETCH_GROUP_SIZE) {
                     table.shared.slots.prefetch_version(later.version.slot);
                 }
-                let unchanged = Lifetime {
-                    commit_timestamp: matched.commit_timestamp,
-                    expiry_timestamp: Timestamp::MAX,
-                };
-                if table.shared.slots.get_lifetime(matched.version.slot) == unchanged {
+                if matched.is_live(table) {
                     table.expire_version(matched.version, matched.checksum, timestamp);
                 }
             }
