@@ -110,6 +110,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Search latency while the leader changes](decisions/serving/failover-latency.md) (superseded)
 - [The gate](decisions/serving/gate.md)
 - [Lagging replicas: waiting, rerouting, or both](decisions/serving/lag-handling.md)
+- [A write counts its deletes before it applies them](decisions/serving/max-deleted-count.md)
 - [Overload: keeping the queue where it can be seen](decisions/serving/overload.md) (superseded)
 - [One queue for cheap reads, and even I/O threads](decisions/serving/read-admission.md) (superseded)
 - [Keeping costly requests from delaying others](decisions/serving/read-isolation.md) (superseded)
@@ -491,6 +492,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [112: LangChain's delete ignored `conditions`](bugs/langchain-delete-ignores-conditions.md)
 - [LangChain's `add_documents` stored nothing from an iterator](bugs/langchain-drops-document-iterator.md)
 - [The LangChain store removed a collection's other text attributes](bugs/langchain-drops-text-attributes.md)
+- [LangChain's threshold passed unrelated documents in hybrid mode](bugs/langchain-hybrid-threshold-passes-unrelated.md)
 - [LangChain's `add_texts` ignored `session=`](bugs/langchain-ignores-session.md)
 - [A LangChain add of over 1 MiB was not atomic](bugs/langchain-large-add-not-atomic.md)
 - [A LangChain store failed if another client created its collection first](bugs/langchain-lost-creation-fails.md)

@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidegate_core::ErrorCode;
-use tidegate_core::command::restore::format_staging_name;
-use tidegate_core::validation::quote;
+use tidegate_core::command::restore::{format_staging_name, is_staging_name};
+use tidegate_core::validation::{quote, validate_collection_name};
 use tidegate_proto::{
     CommitRestoreRequest, CreateCollectionRequest, DeleteCollectionRequest, DumpHeader,
     DumpedCollection, RebuildIndexRequest, RestoredCollection, SearchRequest, TextAttributes,
@@ -47,6 +47,9 @@ pub struct RestoreArgs {
     /// Restore only this collection; can be repeated
     #[arg(long = "collection", value_name = "NAME")]
     collections: Vec<String>,
+    /// Give the one --collection this name, and none of its aliases
+    #[arg(long = "as", value_name = "OTHER")]
+    target_name: Option<String>,
     /// Atomically replace the cluster's collections that have the names of restored ones
     #[arg(long)]
     replace: bool,
@@ -55,6 +58,31 @@ pub struct RestoreArgs {
     dry_run: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
+}
+
+impl RestoreArgs {
+    /// Returns the name that `source` gets in the cluster.
+    fn get_target_name<'a>(&'a self, source: &'a DumpedCollection) -> &'a str {
+        self.target_name.as_ref().unwrap_or(&source.name)
+    }
+
+    fn check_target_name(&self) -> Result<()> {
+        let Some(name) = &self.target_name else {
+            return Ok(());
+        };
+        ensure!(
+            self.collections.len() == 1,
+            "--as needs exactly one --collection, got {}",
+            self.collections.len()
+        );
+        validate_collection_name(name).context("--as")?;
+        ensure!(
+            !is_staging_name(name),
+            "--as: {} is reserved for the hidden collections of a restore",
+            quote(name)
+        );
+        Ok(())
+    }
 }
 
 struct StagedCollection {
@@ -68,6 +96,7 @@ type StagedCollections = BTreeMap<u64, StagedCollection>;
 /// Verifies a chain of backups, then makes the selected collections of the last one appear in a cluster
 /// at one timestamp.
 pub fn run_restore(args: RestoreArgs) -> Result<()> {
+    args.check_target_name()?;
     let start = Instant::now();
     let locations = [&args.full].into_iter().chain(&args.increments);
     let inputs = locations.map(|location| BackupInput::open(location, true));
@@ -95,7 +124,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         return print_collections(&last.name, &last.header).context("cannot write standard output");
     };
 
-    check_cluster(&cluster, &selected, args.replace).context(UNCHANGED_MESSAGE)?;
+    check_cluster(&cluster, &selected, &args).context(UNCHANGED_MESSAGE)?;
     cluster.catch_interrupts()?;
     let mut restore = Restore {
         cluster: &cluster,
@@ -111,7 +140,7 @@ pub fn run_restore(args: RestoreArgs) -> Result<()> {
         .and_then(|()| check_selection(restore.staged.values().map(|staged| &staged.source), &args))
         .and_then(|()| restore.skip_foreign_aliases())
         .context(UNCHANGED_MESSAGE)
-        .and_then(|()| commit_collections(&cluster, &restore.staged, args.replace))
+        .and_then(|()| commit_collections(&cluster, &restore.staged, &args))
         .inspect_err(|_| delete_staging_collections(&cluster, &restore.staged))?;
     let row_counts = restore
         .staged
@@ -163,8 +192,14 @@ fn select_collections(header: &DumpHeader, args: &RestoreArgs) -> Vec<DumpedColl
     let is_selected = |source: &&DumpedCollection| {
         args.collections.is_empty() || args.collections.contains(&source.name)
     };
-    let selected = header.collections.iter().filter(is_selected);
-    selected.cloned().collect()
+    let mut selected = Vec::from_iter(header.collections.iter().filter(is_selected).cloned());
+    // Applications that use an alias must keep reaching the live collection.
+    for source in &mut selected {
+        if args.get_target_name(source) != source.name {
+            source.aliases.clear();
+        }
+    }
+    selected
 }
 
 fn print_collections(name: &Path, header: &DumpHeader) -> io::Result<()> {
@@ -189,13 +224,13 @@ fn print_collections(name: &Path, header: &DumpHeader) -> io::Result<()> {
 fn check_cluster(
     cluster: &Cluster,
     selected: &[DumpedCollection],
-    is_replacing: bool,
+    args: &RestoreArgs,
 ) -> Result<()> {
-    if !is_replacing {
+    if !args.replace {
         for existing in cluster.list_collections()? {
-            if selected.iter().any(|source| source.name == existing.name) {
+            if (selected.iter()).any(|source| args.get_target_name(source) == existing.name) {
                 bail!(
-                    "collection {} exists; use a new cluster, or pass --replace",
+                    "collection {} exists; use a new cluster, or pass --replace, or another name with --as",
                     quote(&existing.name)
                 );
             }
@@ -433,17 +468,17 @@ fn wait_for_index(
 fn commit_collections(
     cluster: &Cluster,
     staged: &StagedCollections,
-    is_replacing: bool,
+    args: &RestoreArgs,
 ) -> Result<()> {
     let collections = staged.values().map(|staged| RestoredCollection {
         staging_name: staged.staging_name.clone(),
-        name: staged.source.name.clone(),
+        name: args.get_target_name(&staged.source).to_owned(),
         row_count: staged.source.row_count,
         aliases: staged.source.aliases.clone(),
     });
     let result = cluster.write(CommitRestoreRequest {
         collections: collections.collect(),
-        replace: is_replacing,
+        replace: args.replace,
         options: None,
     });
     match result {

@@ -144,6 +144,50 @@ async fn restore_of_one_collection_leaves_the_alias_of_another() {
     assert_eq!(server.export_lines("current").len(), 1);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn restore_as_another_name_leaves_the_live_collection_and_its_alias() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path());
+    let session = connect(&server.url, Default::default()).await;
+    write_rows(&session, "notes", 0..5, 1.0, 10).await;
+    write_rows(&session, "other", 0..1, 1.0, 10).await;
+    session.set_alias("current", "notes").await.unwrap();
+    server.run("backup full");
+    write_rows(&session, "notes", 5..7, 2.0, 10).await;
+    delete_rows(&session, "notes", 0..1).await;
+    server.run("backup first --base full");
+    let saved_lines = server.export_lines("notes");
+    delete_rows(&session, "notes", 0..6).await;
+
+    let live_state = read_state(&server).await;
+    for (flags, expected) in [
+        ("--replace", "--as needs exactly one --collection"),
+        ("--collection notes --collection other", "exactly one"),
+    ] {
+        server.expect_failure(&format!("restore full {flags} --as saved"), expected);
+    }
+    for (name, expected) in [
+        ("notes", "exists"),
+        ("other", "exists"),
+        ("current", "alias"),
+        ("a/b", "--as: "),
+    ] {
+        server.expect_failure(
+            &format!("restore full --collection notes --as {name}"),
+            expected,
+        );
+    }
+    assert!(read_state(&server).await == live_state);
+
+    server.run("restore full --collection notes --as saved");
+    assert_eq!(server.export_lines("saved").len(), 5);
+    server.run("restore full first --collection notes --as saved --replace");
+    let mut state = read_state(&server).await;
+    let (saved, lines) = state.pop().unwrap();
+    assert_eq!((&*saved.name, saved.aliases.len()), ("saved", 0));
+    assert!(lines == saved_lines && state == live_state);
+}
+
 /// Passes the data directory of `server` to `change_directory` while it is stopped by `signal`.
 fn restart_server(server: &mut Server<'_>, signal: Signal, change_directory: impl FnOnce(&Path)) {
     server._process.stop(signal);
