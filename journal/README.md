@@ -682,6 +682,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A filter with few matches and many candidates was searched approximately](bugs/rare-conjunction-not-scored-exactly.md)
 - [72: rare unfiltered queries after easy traffic had a recall of 0.51 to 0.94](bugs/rare-unfiltered-query-recall.md)
 - [116: a read's retry waited on a paused node](bugs/read-retry-stalls-on-paused-node.md)
+- [`read_watermark` misses a delete whose alias has moved](bugs/read-watermark-misses-moved-alias.md)
 - [The advice for replacing a failed node beside a reused URL stops the cluster](bugs/readded-member-blocks-replacement.md)
 - [After `member remove` and `member add`, one zone could hold all copies of a shard](bugs/readded-replica-has-no-index-nodes.md)
 - [At the end of an upgrade, a session's filter got the new meaning and then the old one](bugs/reads-use-unrecorded-version.md)

@@ -199,8 +199,7 @@ impl StoreWriter {
     ) -> impl Iterator<Item = (&str, impl Iterator<Item = tidegate_core::RowKey>)> {
         self.previous_changes.iter().filter_map(|changes| {
             let table = self.state.find_table_writer(changes.collection)?;
-            let keys = (changes.expired.iter()).filter_map(|slot| table.find_removed_key(slot.0));
-            Some((&*table.collection.name, keys))
+            Some((&*table.collection.name, table.iter_removed_keys(changes)))
         })
     }
 

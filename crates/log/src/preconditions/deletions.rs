@@ -22,7 +22,7 @@ const PARSE_BYTE_COST: Duration = Duration::from_nanos(20);
 const BUCKET_COUNT: usize = 256;
 
 /// The rows that one command, or one part of a staged write, deletes if they exist.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Deletion {
     collection_hash: u64,
     keys: Vec<RowKey>,
@@ -276,8 +276,16 @@ impl DeletionHistory {
         let mut deletions = entry.deletions;
         for commit in entry.commits {
             let parts = self.list_parts(commit.write_id, commit.part_count);
+            // The write's alias may have moved since a part was added.
+            let resolve_part = |part: &Arc<Deletion>| {
+                let mut part = Arc::clone(part);
+                if part.collection_hash != commit.collection_hash {
+                    Arc::make_mut(&mut part).collection_hash = commit.collection_hash;
+                }
+                part
+            };
             match parts.len() == commit.part_count as usize {
-                true => deletions.extend(parts.into_iter().cloned()),
+                true => deletions.extend(parts.into_iter().map(resolve_part)),
                 false => deletions.push(Deletion::create_total(commit.collection_hash)),
             }
         }
@@ -382,6 +390,39 @@ mod tests {
             assert!(is_refused(&history, "a", 2, "deleted"));
             assert_eq!(is_refused(&history, "a", 2, "other"), covers_other);
         }
+    }
+
+    #[test]
+    fn a_staged_delete_has_the_collection_of_its_commit() {
+        let mut changes = RowChanges::default();
+        changes.write.deletes.push("deleted");
+        let part = &changes.encode_part(tidegate_core::ClusterVersion::CURRENT);
+        let commit = StagedAction::Commit {
+            part_count: 1,
+            id_count: 1,
+        };
+        // The write's alias moves between its steps.
+        let steps = [
+            ("old", StagedAction::AddPart { index: 0, part }),
+            ("new", commit),
+        ];
+        let mut history = DeletionHistory::default();
+        for (timestamp, (collection, action)) in (1..).zip(steps) {
+            let command = Command {
+                request_id: None,
+                collection: "alias",
+                operation: Operation::Staged(StagedCommand {
+                    write_id: 9,
+                    action,
+                    max_row_bytes: None,
+                }),
+            };
+            let mut entry = EntryDeletions::default();
+            entry.add_command(&command, collection);
+            history.record_entry(entry, Timestamp(timestamp));
+        }
+        assert!(is_refused(&history, "new", 1, "deleted"));
+        assert!(!is_refused(&history, "new", 1, "other"));
     }
 
     #[test]

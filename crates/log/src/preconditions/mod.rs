@@ -371,8 +371,10 @@ impl CheckedBatch {
     pub(crate) fn merge_results(self, results: CommandResults) -> CommandResults {
         let mut results = self.removed.merge_results(results);
         for (index, cause) in self.queries {
-            // The store's error describes the condition or the collection of the query.
+            // The store's error describes the condition or the collection of the query. A repeat gets
+            // that error, so a write to a missing collection keeps it.
             if let Some(Err(error)) = results.get_mut(index)
+                && !(error.code == ErrorCode::NotFound && cause.is_deleted_since_read())
                 && matches!(
                     error.code,
                     ErrorCode::FailedPrecondition | ErrorCode::NotFound

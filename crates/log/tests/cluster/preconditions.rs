@@ -5,7 +5,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tidegate_core::command::staged::{StagedAction, StagedCommand};
 use tidegate_core::command::{AttributeUpdate, Operation, RowChanges, Upsert};
-use tidegate_core::{ClusterVersion, ErrorCode};
+use tidegate_core::{ClusterVersion, Command, ErrorCode};
 use tidegate_log::Preconditions;
 
 use crate::harness::*;
@@ -126,6 +126,58 @@ async fn a_queued_filter_that_matches_only_an_earlier_version_refuses_the_writes
             assert!(!node.has_row("a"));
             submit_upsert("b").await.unwrap();
         }
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_one_entry_removes_and_inserts_again_counts_as_removed() {
+    const MATCHING: &str = r#"{"version":1}"#;
+    let cluster = Cluster::start(1, |_| {}).await;
+    let (node, deadline) = (&cluster.nodes[0], Instant::now() + TIMEOUT);
+    let log = node.get_log();
+    log.raise_cluster_version(u32::MAX).await.unwrap();
+    let encode_upsert =
+        |id, attributes| encode_command(Operation::ChangeRows(create_upsert(id, attributes)));
+    node.commit(encode_upsert("removed", MATCHING)).await;
+    let preconditions = Preconditions {
+        read_watermark: Some(node.commit(encode_upsert("overwritten", "{}")).await),
+        ..Preconditions::default()
+    };
+    let delete = encode_command(Operation::ChangeRows(RowChanges {
+        delete_filter: Some(MATCHING),
+        ..RowChanges::default()
+    }));
+    let upserts = ["removed", "overwritten", "overwritten"].map(|id| encode_upsert(id, "{}"));
+    let commands = [delete].into_iter().chain(upserts);
+    let submissions = commands.map(|command| log.submit(command, deadline));
+    futures::future::try_join_all(submissions).await.unwrap();
+    let submit_upsert =
+        |id| log.submit_checked_write(encode_upsert(id, "{}"), Some(&preconditions), deadline);
+    let error = submit_upsert("removed").await.unwrap_err();
+    assert!(error.is_deleted_since_read(), "{error}");
+    submit_upsert("overwritten").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_write_to_a_dropped_collection_and_its_repeat_get_one_result() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let (node, deadline) = (&cluster.nodes[0], Instant::now() + TIMEOUT);
+    let log = node.get_log();
+    log.raise_cluster_version(u32::MAX).await.unwrap();
+    let preconditions = Preconditions {
+        read_watermark: Some(node.upsert("a").await),
+        ..Preconditions::default()
+    };
+    node.commit(encode_command(Operation::DropCollection)).await;
+    let command = Command {
+        request_id: Some(uuid::Uuid::now_v7().into_bytes()),
+        collection: COLLECTION,
+        operation: Operation::ChangeRows(create_upsert("a", "{}")),
+    };
+    for _ in 0..2 {
+        let write =
+            log.submit_checked_write(command.encode().into(), Some(&preconditions), deadline);
+        assert_eq!(write.await.unwrap_err().code, ErrorCode::NotFound);
     }
 }
 

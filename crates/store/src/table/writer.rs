@@ -2,13 +2,14 @@
 
 mod scan;
 
-use std::collections::VecDeque;
+use std::cell::LazyCell;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use smallvec::SmallVec;
 use tidegate_core::command::Upsert;
-use tidegate_core::{Timestamp, append_as_float16};
+use tidegate_core::{RowKey, Timestamp, append_as_float16};
 
 pub(crate) use self::scan::{FilterMatches, FilterScan};
 use super::changed_slots::{ChangedSlots, SlotWords};
@@ -138,12 +139,26 @@ impl TableWriter {
         })
     }
 
-    /// Returns the key of the expired version in `slot`, unless its row has a live version.
-    pub fn find_removed_key(&self, slot: u32) -> Option<tidegate_core::RowKey> {
-        let id = self.slots.get_row(slot)?.id;
-        let newest = self.find_newest_slot(Tag::from_id(id), id);
-        let is_removed = !newest.is_some_and(|slot| self.is_live(slot));
-        is_removed.then(|| tidegate_core::RowKey::from_id(id))
+    /// Returns the keys of the rows that the last batch, whose `changes` these are, has removed. A later
+    /// write of the batch may have inserted them again.
+    pub fn iter_removed_keys<'a>(
+        &'a self,
+        changes: &'a TableChanges,
+    ) -> impl Iterator<Item = RowKey> + 'a {
+        let get_version = |slot: &Slot| {
+            let key = RowKey::from_id(self.slots.get_row(slot.0)?.id);
+            Some((key, self.slots.get_shared().get_lifetime(slot.0)))
+        };
+        // An overwrite commits a version at the timestamp at which the previous one expires.
+        let commits = LazyCell::new(move || {
+            let inserted = changes.inserted.iter().filter_map(get_version);
+            HashSet::<_>::from_iter(
+                inserted.map(|(key, lifetime)| (key, lifetime.commit_timestamp)),
+            )
+        });
+        (changes.expired.iter().filter_map(get_version))
+            .filter(move |(key, lifetime)| !commits.contains(&(*key, lifetime.expiry_timestamp)))
+            .map(|(key, _)| key)
     }
 
     #[inline]
