@@ -156,6 +156,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Index libraries and first trials](decisions/system/first-trials.md)
 - [Kubernetes manifests: a marker for the init Job, and the host's shared memory](decisions/system/kubernetes-manifests.md)
 - [The stand-ins for 200M × 768](decisions/system/real-size.md)
+- [Measurements that newer runs replaced](decisions/system/replaced-measurements.md)
 - [What the seams and the fixes after 0.3.0 cost](decisions/system/seam-cost.md)
 - [Tagged fields in stored records](decisions/system/tagged-formats.md)
 - [Where the time goes in release 0.4.0](decisions/system/time-breakdown-0.4.md)
