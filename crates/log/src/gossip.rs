@@ -85,7 +85,7 @@ pub(crate) struct Gossip {
     replica: ReplicaId,
     view: watch::Receiver<ClusterView>,
     reports: Mutex<BTreeMap<ReplicaId, StoredReport>>,
-    are_most_indexes_behind: AtomicBool,
+    is_indexing_overloaded: AtomicBool,
     /// Whether the voters without a space alarm would be a quorum but for those with one.
     is_space_low: AtomicBool,
 }
@@ -96,7 +96,7 @@ impl Gossip {
             replica,
             view,
             reports: Mutex::new(BTreeMap::from([(replica, StoredReport::default())])),
-            are_most_indexes_behind: AtomicBool::new(false),
+            is_indexing_overloaded: AtomicBool::new(false),
             is_space_low: AtomicBool::new(false),
         }
     }
@@ -164,9 +164,9 @@ impl Gossip {
             })
     }
 
-    /// Returns whether more than half of the members are up and report a lagging index.
-    pub(crate) fn are_most_indexes_behind(&self) -> bool {
-        self.are_most_indexes_behind.load(Ordering::Relaxed)
+    /// See [`is_indexing_overloaded`].
+    pub(crate) fn is_indexing_overloaded(&self) -> bool {
+        self.is_indexing_overloaded.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_local_report(&self) -> NodeReport {
@@ -274,20 +274,68 @@ impl Gossip {
     fn update_overload(&self) {
         let items = self.collect_items(|_| true);
         let view = self.view.borrow();
-        let behind_count = items
+        let live_reports = items
             .iter()
-            .filter(|item| item.report.is_index_behind && item.age < MAX_LIVE_REPORT_AGE)
-            .filter(|item| view.is_voter(item.replica))
-            .count();
-        let is_overloaded = behind_count > view.membership.voter_ids().count() / 2;
-        self.are_most_indexes_behind
+            .filter(|item| item.age < MAX_LIVE_REPORT_AGE && view.is_voter(item.replica))
+            .map(|item| item.report);
+        let is_overloaded =
+            is_indexing_overloaded(live_reports, view.membership.voter_ids().count());
+        self.is_indexing_overloaded
             .store(is_overloaded, Ordering::Relaxed);
     }
+}
+
+/// Returns whether writes must wait for the indexes: those of half of the ready voters are behind, or
+/// those of a majority of `voter_count`. A voter that is down or not ready takes no reads, so it cannot
+/// replace a lagging one. See `journal/decisions/log/index-backpressure.md`.
+fn is_indexing_overloaded(
+    live_reports: impl Iterator<Item = NodeReport> + Clone,
+    voter_count: usize,
+) -> bool {
+    let ready_count = live_reports
+        .clone()
+        .filter(|report| report.is_ready)
+        .count();
+    let behind = live_reports.filter(|report| report.is_index_behind);
+    let ready_behind_count = behind.clone().filter(|report| report.is_ready).count();
+    2 * ready_behind_count >= ready_count.max(1) || 2 * behind.count() > voter_count
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn writes_wait_for_half_of_the_ready_voters_or_a_majority_of_all() {
+        // One character for each voter: current, behind, unready and behind, or down.
+        for (states, expected) in [
+            ("c", false),
+            ("b", true),
+            ("u", true),
+            ("d", false),
+            ("ccb", false),
+            ("cbb", true),
+            ("cuu", true),
+            ("ccd", false),
+            ("cbd", true),
+            ("cud", false),
+            ("cccccccbbbbb", false),
+            ("ccccccbbbbbb", true),
+            ("cccccbbbdddd", false),
+            ("cccccbbuuudd", false),
+            ("ccccbbbbdddd", true),
+            ("ccccbbbddddd", false),
+        ] {
+            let live_states = states.chars().filter(|&state| state != 'd');
+            let reports = live_states.map(|state| NodeReport {
+                is_ready: state != 'u',
+                is_index_behind: state != 'c',
+                ..NodeReport::default()
+            });
+            let actual = is_indexing_overloaded(reports, states.len());
+            assert_eq!(actual, expected, "{states}");
+        }
+    }
 
     #[test]
     fn the_silences_of_one_transfer_add_up() {

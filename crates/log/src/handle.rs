@@ -188,11 +188,11 @@ impl ReplicatedLog {
         matches!(state, RequestState::Decided(_))
     }
 
-    /// Returns `OVERLOADED` while the indexes of most replicas are behind.
+    /// Returns `OVERLOADED` while the indexes of half of the ready replicas, or of most replicas, are behind.
     pub fn check_index_backlog(&self) -> Result<()> {
-        if self.context.gossip.are_most_indexes_behind() {
+        if self.context.gossip.is_indexing_overloaded() {
             return Err(Error::overloaded(
-                "the indexes of most replicas are behind the log",
+                "the indexes of too many replicas are behind the log",
                 100,
             ));
         }

@@ -19,8 +19,8 @@ pub struct NodeReport {
     pub watermark: Watermark,
     /// Whether the node serves reads.
     pub is_ready: bool,
-    /// Whether the node's indexes cannot keep up with the log. While most replicas report this,
-    /// writes are refused with `OVERLOADED`.
+    /// Whether the node's indexes cannot keep up with the log. See
+    /// [`crate::ReplicatedLog::check_index_backlog`].
     pub is_index_behind: bool,
     /// How far the node's watermark is behind the commit position, in milliseconds.
     pub lag_ms: u32,

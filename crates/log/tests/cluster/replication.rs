@@ -282,6 +282,29 @@ async fn reports_reach_followers_and_a_lagging_majority_refuses_writes() {
 }
 
 #[tokio::test]
+async fn one_lagging_survivor_of_two_refuses_writes() {
+    let cluster = Cluster::start(3, |_| {}).await;
+    let order = cluster.order_by_leadership().await;
+    let [current, lagging, stopped] = [0, 1, 2].map(|index| &cluster.nodes[order[index]]);
+    let set_report = |node: &Node, is_index_behind| {
+        node.get_log().set_local_report(NodeReport {
+            is_ready: true,
+            is_index_behind,
+            ..NodeReport::default()
+        });
+    };
+    set_report(current, false);
+    set_report(stopped, false);
+    stopped.stop();
+    set_report(lagging, true);
+    let is_overloaded = || current.get_log().check_index_backlog().is_err();
+    wait_until("the refusal of writes", is_overloaded).await;
+    set_report(lagging, false);
+    wait_until("the end of the refusal", || !is_overloaded()).await;
+    current.upsert("a").await;
+}
+
+#[tokio::test]
 async fn an_idle_cluster_advances_its_timestamp() {
     let cluster = Cluster::start(3, |_| {}).await;
     let store = cluster.nodes[1].get_running().unwrap().store;

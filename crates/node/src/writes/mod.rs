@@ -345,8 +345,8 @@ impl LogNode {
         Ok(SessionToken::extend(sent, term, timestamp))
     }
 
-    /// Returns `OVERLOADED` if most replicas' indexes are behind, unless this replica's own show that
-    /// other collections are the cause.
+    /// Returns `OVERLOADED` if too many replicas' indexes are behind, unless this replica's own show
+    /// that other collections are the cause.
     fn check_index_backlog<'a>(
         &self,
         get_collection: impl FnOnce() -> Result<&'a str>,
