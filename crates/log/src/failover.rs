@@ -188,9 +188,12 @@ async fn watch_leader(context: &Arc<Context>, consensus: &Consensus, leader: Rep
 
 /// The timeout starts with the ping, so a stall of this node before it is not held against the leader.
 async fn is_leader_alive(context: &Arc<Context>, leader: ReplicaId, min_timeout: Duration) -> bool {
-    let ping_timeout = min_timeout.max(context.health.compute_ping_timeout(leader));
+    let is_busy = context.pacer.get_interval().is_some();
+    let ping_timeout = context
+        .health
+        .compute_ping_timeout(leader, min_timeout, is_busy);
     let sent_at = Instant::now();
-    // A task of its own records a late answer too, which lengthens the next timeout.
+    // A task of its own records a late answer too, which may lengthen the next timeout.
     let ping = tokio::spawn(ping_peer(context.clone(), leader, sent_at));
     match timeout(ping_timeout, ping).await {
         Ok(health) => health

@@ -94,6 +94,16 @@ fn the_leader_stays_when_all_links_are_slow() {
 }
 
 #[test]
+fn repeated_pauses_of_leaders_cause_failovers() {
+    assert_scenario_passes("paused-leaders", 3);
+}
+
+#[test]
+fn the_leader_stays_when_all_replicas_stall_briefly() {
+    assert_scenario_passes("frequent-stalls", 3);
+}
+
+#[test]
 fn writes_commit_within_10_s_at_round_trips_of_1_s() {
     assert_scenario_passes("very-slow-links", 3);
 }

@@ -16,7 +16,7 @@ At 30,000 writes/s, losing the leader made 25,000 writes late. A 10 s window pas
 
 A follower pings the leader when a message is 12 ms overdue or a connection closes. The timeout starts with the ping, so a follower's
 own stall does not count. It is the longest of 35 ms, the interval between the leader's messages, and twice the longest round trip of
-the last 3 s. A late answer counts as a round trip, so a false suspicion makes the next one less likely. All suspecting followers ask for
+the last 3 s, [except pauses](#repeated-pauses). A late answer counts as a round trip, so a false suspicion makes the next one less likely. All suspecting followers ask for
 pre-votes at once, and each grants only the best candidate that it has seen. Connections between all members stay open, so neither the
 election nor the new leader's first entry waits for a handshake.
 
@@ -55,6 +55,26 @@ committed. All thirteen such windows stayed under 3,000 late writes. At 3M rows,
 - **A ping timeout of 50 ms** gave campaigns after 75 ms, and 3,300 to 4,100 late writes: just too many.
 - **That a returning zone is harmless.** Its four followers each took their backlog from the leader, which made 5,200 writes late.
   They now [pull from other followers](striped-replication.md), and the return makes almost none late.
+
+## Repeated pauses
+
+One pause raised the ping timeout to 500 ms for 3 s, so only the first of a series caused a failover. The paused node's own samples had that effect too: it suspected nobody, and three replicas need both followers.
+From 2,000 commands a second, the timeout now ignores round trips over three times the greater of 35 ms and twice the median, since a failover costs less than such a wait.
+
+Three replicas on 2 cores each, 10,000 searches/s and 5,000 writes/s for 14 s, beside other work on the machine. Cells have the late writes and the elections of each run.
+
+| Timeout from | Each current leader pauses for 300 ms every 2 s | All do so independently | All stop for 60 ms of every 300 |
+|---|---|---|---|
+| The longest round trip (before) | 12.9%, 15.9%; 1, 1 | 18.9%, 15.6%; 0, 0 | 14%, 12%; 1, 0 |
+| The median | 1.1%; 7 | 7.6%; 8 | 12%; **6** |
+| **The longest that is no pause** (built) | 1.4%, 1.7%, 1.5%; 7, 7, 7 | 14.0%, 14.0%, 8.5%; 8, 5, 9 | 12%, 22%, 12%; 0, 0, 0 |
+
+The median alone changes leaders under a CPU quota, for no gain. The simulation's `frequent-stalls` does not show that: it passes with the median too.
+
+The measured build ignored pauses over 300 ms in an idle cluster as well. A test of twelve nodes then failed once, after 19 terms, on 16 cores with a load average of 300.
+Eight more runs, half with each rule, passed, so the cause is unknown. An idle cluster gains little from a failover, and keeps the earlier rule.
+
+Preferring successors without recent pauses was not built. It needs a rank that all voters share, and one sick leader already made only 0.2% of the writes late.
 
 ## A node that is cut off
 

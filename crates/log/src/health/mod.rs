@@ -64,12 +64,17 @@ pub(crate) struct HealthMonitor {
 
 impl HealthMonitor {
     /// See [`PeerHealth::compute_ping_timeout`].
-    pub(crate) fn compute_ping_timeout(&self, replica: ReplicaId) -> Duration {
+    pub(crate) fn compute_ping_timeout(
+        &self,
+        replica: ReplicaId,
+        min_timeout: Duration,
+        is_busy: bool,
+    ) -> Duration {
         let peers = self.peers.lock();
         let timeout = peers
             .get(&replica)
-            .and_then(PeerHealth::compute_ping_timeout);
-        timeout.unwrap_or_default()
+            .and_then(|peer| peer.compute_ping_timeout(min_timeout, is_busy));
+        timeout.unwrap_or(min_timeout)
     }
 
     /// See [`PeerHealth::extend_timeout`].

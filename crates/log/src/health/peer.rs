@@ -11,6 +11,9 @@ const MEAN_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_WINDOW: Duration = Duration::from_secs(3);
 /// The longest ping timeout on a fast link. It lets an election end within 800 ms of silence.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A failover delays writes by about this many ping timeouts. A longer round trip is a pause: replacing
+/// the leader costs less than waiting for the end of the next one.
+const FAILOVER_TIMEOUT_COUNT: u32 = 3;
 /// A delay belongs to the link, and not to a stall, if this many consecutive pings have it.
 const BASE_SAMPLE_COUNT: usize = 3;
 
@@ -72,12 +75,23 @@ impl PeerHealth {
         Some(sum / round_trips.count() as u32)
     }
 
-    /// Returns twice the longest recent round trip. It exceeds [`MAX_STALL_TIMEOUT`] only as far as
-    /// the shortest one requires.
-    pub(super) fn compute_ping_timeout(&self) -> Option<Duration> {
-        let round_trips = self.iter_round_trips(MAX_WINDOW);
-        let max_timeout = MAX_STALL_TIMEOUT.max(2 * round_trips.clone().min()?);
-        Some(max_timeout.min(2 * round_trips.max()?))
+    /// Returns twice the longest recent round trip, and at least `min_timeout`. It exceeds
+    /// [`MAX_STALL_TIMEOUT`] only as far as the shortest round trip requires. Pauses do not count if
+    /// the log `is_busy`. Otherwise a failover would gain little.
+    pub(super) fn compute_ping_timeout(
+        &self,
+        min_timeout: Duration,
+        is_busy: bool,
+    ) -> Option<Duration> {
+        let mut round_trips = Vec::from_iter(self.iter_round_trips(MAX_WINDOW));
+        round_trips.sort();
+        let max_timeout = MAX_STALL_TIMEOUT.max(2 * *round_trips.first()?);
+        let median = round_trips[(round_trips.len() - 1) / 2];
+        let failover_time = FAILOVER_TIMEOUT_COUNT * min_timeout.max(2 * median);
+        let longest = round_trips
+            .into_iter()
+            .rfind(|&time| !is_busy || time <= failover_time)?;
+        Some(max_timeout.min(2 * longest).max(min_timeout))
     }
 }
 
@@ -93,12 +107,25 @@ mod tests {
         peer
     }
 
+    fn compute_timeout_ms(round_trips_ms: &[u64], is_busy: bool) -> u128 {
+        let min_timeout = Duration::from_millis(35);
+        let timeout = create_peer(round_trips_ms).compute_ping_timeout(min_timeout, is_busy);
+        timeout.unwrap().as_millis()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn only_a_slow_link_extends_the_ping_timeout_beyond_the_limit() {
-        for (round_trips_ms, expected_ms) in [([1, 40], 80), ([1, 1500], 500), ([500, 500], 1000)] {
-            let timeout = create_peer(&round_trips_ms).compute_ping_timeout();
-            assert_eq!(timeout, Some(Duration::from_millis(expected_ms)));
-        }
+        assert_eq!(compute_timeout_ms(&[1, 40], true), 80);
+        assert_eq!(compute_timeout_ms(&[1, 1500], false), 500);
+        assert_eq!(compute_timeout_ms(&[500, 500], true), 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn jitter_extends_the_ping_timeout_and_a_pause_under_load_does_not() {
+        assert_eq!(compute_timeout_ms(&[1, 300, 1, 1, 280, 1], true), 35);
+        assert_eq!(compute_timeout_ms(&[1, 300, 1, 1, 90, 1], true), 180);
+        assert_eq!(compute_timeout_ms(&[5, 200, 40, 60, 10, 90], true), 400);
+        assert_eq!(compute_timeout_ms(&[1, 300, 1, 1, 280, 1], false), 500);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Scripted runs whose checks hold only while no thread stalls, and so need a simulated clock.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,11 @@ const SLOW_LINK_DELAY: Duration = Duration::from_millis(60);
 const VERY_SLOW_LINK_DELAY: Duration = Duration::from_millis(500);
 const VERY_SLOW_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const MISSED_WRITE_COUNT: usize = 18;
+const PAUSE_DURATION: Duration = Duration::from_millis(300);
+const PAUSE_INTERVAL: Duration = Duration::from_millis(1700);
+const PAUSE_COUNT: usize = 9;
+/// Longer than the shortest ping timeout, as under a CPU quota, and shorter than a failover.
+const STALL_DURATION: Duration = Duration::from_millis(70);
 
 /// A fault, and the expected reaction to it.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -31,6 +37,10 @@ pub enum Scenario {
     SlowLeader,
     /// The leader stays when all links are slow.
     SlowLinks,
+    /// Each leader in turn pauses under load, and most are replaced during their pause.
+    PausedLeaders,
+    /// The leader stays under load while all replicas have short, frequent stalls.
+    FrequentStalls,
     /// A write through each replica commits at round trips of 1 s.
     VerySlowLinks,
     /// A follower gets most of the entries that it has missed from its zone, not from the leader.
@@ -98,6 +108,37 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
             replicas.for_each(|replica| delay_messages(replica, SLOW_LINK_DELAY));
             check_term_is_stable(cluster, leader, &history)
         }
+        Scenario::PausedLeaders => {
+            workload.stop();
+            start_write_load(&nodes, leader);
+            let mut failover_count = 0;
+            for _ in 0..PAUSE_COUNT {
+                cluster.run_for(PAUSE_INTERVAL)?;
+                let paused = get_status(&nodes, 0).leader.ok_or("there is no leader")?;
+                pause_replica(cluster, paused, PAUSE_DURATION)?;
+                let successor = get_status(&nodes, (paused + 1) % nodes.get_count()).leader;
+                failover_count += usize::from(successor.is_some_and(|leader| leader != paused));
+            }
+            // A slow flush just before a pause lowers the write rate, which lengthens the timeout.
+            if 2 * failover_count <= PAUSE_COUNT {
+                return Err(
+                    format!("{PAUSE_COUNT} pauses caused {failover_count} failovers").into(),
+                );
+            }
+            Ok(())
+        }
+        Scenario::FrequentStalls => {
+            workload.stop();
+            // The ping timeout of an idle cluster exceeds the stalls.
+            stall_replicas(cluster)?;
+            start_write_load(&nodes, leader);
+            let expected = get_status(&nodes, leader).term;
+            stall_replicas(cluster)?;
+            match get_status(&nodes, leader).term {
+                actual if actual == expected => Ok(()),
+                actual => Err(format!("the term rose from {expected} to {actual}").into()),
+            }
+        }
         Scenario::VerySlowLinks => {
             workload.stop();
             (replicas.clone()).for_each(|replica| delay_messages(replica, VERY_SLOW_LINK_DELAY));
@@ -116,6 +157,47 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
 fn get_status(nodes: &Nodes, replica: ReplicaId) -> LogStatus {
     let node = nodes.get_node(replica).expect("the replica runs");
     node.log.get_status()
+}
+
+/// Sends 3,000 writes a second through `replica`, at which followers use their shortest ping timeout.
+fn start_write_load(nodes: &Nodes, replica: ReplicaId) {
+    let node = nodes.get_node(replica).expect("the replica runs");
+    let log = node.log.clone();
+    node.start_task(async move {
+        let mut interval = tokio::time::interval(Duration::from_millis(1));
+        loop {
+            interval.tick().await;
+            for id in ["a", "b", "c"] {
+                let command = encode_write(&[id.into()]).into();
+                tokio::spawn(log.propose(command, Instant::now() + RECOVERY_TIMEOUT));
+            }
+        }
+    });
+}
+
+/// Holds all messages to and from `replica`, which its peers cannot tell from a pause.
+fn set_is_paused(nodes: &Nodes, replica: ReplicaId, is_paused: bool) {
+    let peers = BTreeSet::from_iter((0..nodes.get_count()).filter(|_| is_paused));
+    let faults = &mut nodes.get_machine(replica).borrow_mut().log_faults;
+    (faults.blocked_inbound, faults.blocked_outbound) = (peers.clone(), peers);
+}
+
+fn pause_replica(cluster: &mut Cluster, replica: ReplicaId, duration: Duration) -> turmoil::Result {
+    set_is_paused(&cluster.nodes, replica, true);
+    cluster.run_for(duration)?;
+    set_is_paused(&cluster.nodes, replica, false);
+    Ok(())
+}
+
+/// Stalls each replica in turn for [`STALL_DURATION`], until [`OBSERVATION_PERIOD`] has passed.
+fn stall_replicas(cluster: &mut Cluster) -> turmoil::Result {
+    let end = cluster.simulation.elapsed() + OBSERVATION_PERIOD;
+    while cluster.simulation.elapsed() < end {
+        for replica in 0..cluster.nodes.get_count() {
+            pause_replica(cluster, replica, STALL_DURATION)?;
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless `observer` keeps its term for [`OBSERVATION_PERIOD`], while writes commit in each second.
