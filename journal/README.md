@@ -64,6 +64,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Epochs form a tree, and their numbers decide nothing](decisions/log/epoch-branches.md) (superseded)
 - [Replacing a lost leader in 60 ms](decisions/log/fast-failover.md)
 - [Restarting while a member is down](decisions/log/flush-record.md)
+- [Which lagging indexes delay writes](decisions/log/index-backpressure.md)
 - [Preconditions that the leader checks](decisions/log/leader-preconditions.md)
 - [What the log assumes of openraft and the file system](decisions/log/log-audit.md)
 - [The replicated log](decisions/log/log.md) (superseded)

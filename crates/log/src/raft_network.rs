@@ -31,7 +31,7 @@ use crate::transport::{
     CONTROL_TIMEOUT, Connection, Lane, Peer, PeerError, Request, RequestError, Response,
 };
 
-/// Long, because a failed heartbeat closes the connections of an unreachable peer much earlier.
+/// Long, because an unanswered ping closes a connection that delivers nothing much earlier.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The unacknowledged bytes that one follower may have.
 const WINDOW_BYTES: usize = 32 << 20;

@@ -256,8 +256,7 @@ async fn monitor_peer(context: &Arc<Context>, replica: ReplicaId) {
             let lanes = [Lane::Replication, Lane::Forwarding, Lane::Fragments];
             let connections = join_all(lanes.map(|lane| peer.connect(lane))).await;
             for connection in connections.into_iter().flatten() {
-                // Firewalls silently drop a connection that stays idle.
-                connection.send(Request::Ping);
+                connection.send_keepalive();
             }
         }
         let is_follower = context

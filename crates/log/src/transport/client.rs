@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tidegate_core::{BuildVersion, Error};
+use tidegate_core::{BuildVersion, ClusterVersion, Error};
 use tokio::io::AsyncWriteExt;
 
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -25,7 +25,10 @@ use crate::host::{self, Socket};
 /// The timeout of requests that a healthy peer answers at once.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(3);
 
-type Reply = Result<Response, RequestError>;
+/// The id of a request or a reply for which no call waits.
+pub(super) const UNTRACKED_ID: u64 = u64::MAX;
+
+pub(super) type Reply = Result<Response, RequestError>;
 
 /// Why a call has no response.
 #[derive(Debug, thiserror::Error)]
@@ -221,6 +224,7 @@ impl Peer {
         Ok(Connection {
             peer,
             peer_build,
+            lane,
             requests,
             calls,
         })
@@ -261,6 +265,7 @@ struct Calls {
 pub(crate) struct Connection {
     peer: ReplicaId,
     peer_build: Arc<BuildVersion>,
+    lane: Lane,
     requests: mpsc::UnboundedSender<(u64, Request)>,
     calls: Arc<Calls>,
 }
@@ -268,7 +273,20 @@ pub(crate) struct Connection {
 impl Connection {
     /// Queues a request that gets no response. It is lost if the connection closes.
     pub(crate) fn send(&self, request: Request) {
-        drop(self.requests.send((u64::MAX, request)));
+        drop(self.requests.send((UNTRACKED_ID, request)));
+    }
+
+    /// Sends a ping, because firewalls silently drop a connection that stays idle. The replication lane
+    /// is closed if nothing arrives within [`CONTROL_TIMEOUT`]. Its receiver reports progress during a
+    /// long append, except in builds before cluster version 5.
+    pub(crate) fn send_keepalive(&self) {
+        if self.lane == Lane::Replication
+            && self.peer_build.max_cluster_version >= ClusterVersion::V5.to_number()
+        {
+            tokio::spawn(self.call(Request::Ping, CONTROL_TIMEOUT));
+        } else {
+            self.send(Request::Ping);
+        }
     }
 
     /// Queues `request` at once, so that calls are sent in order, and returns its future response.

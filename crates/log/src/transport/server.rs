@@ -4,14 +4,18 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use tokio_util::io::InspectReader;
 use tokio_util::sync::DropGuard;
 
+use super::client::{CONTROL_TIMEOUT, Reply, UNTRACKED_ID};
 use super::link::{self, HANDSHAKE_TIMEOUT, Link};
 use super::message::{Envelope, Lane, Request, RequestError, Response};
 use super::tls::PeerTls;
@@ -22,6 +26,37 @@ use crate::service;
 
 /// The most appends that wait for their entries at once.
 const MAX_INCOMPLETE_APPENDS: usize = 16;
+const PROGRESS_INTERVAL: Duration = CONTROL_TIMEOUT.checked_div(6).unwrap();
+
+/// Shows the sender of entries that its connection works while its pings wait behind an append.
+/// See [`super::Connection::send_keepalive`].
+struct ProgressReporter<'a> {
+    lane: Lane,
+    reply_sender: &'a mpsc::UnboundedSender<(u64, Reply)>,
+    reported_at: Mutex<Instant>,
+}
+
+impl ProgressReporter<'_> {
+    fn report_progress(&self) {
+        let mut reported_at = self.reported_at.lock();
+        if self.lane == Lane::Replication && reported_at.elapsed() >= PROGRESS_INTERVAL {
+            *reported_at = Instant::now();
+            drop(self.reply_sender.send((UNTRACKED_ID, Ok(Response::Done))));
+        }
+    }
+
+    /// Reports progress until `operation` ends, which may keep this node from reading the connection.
+    async fn report_during<T>(&self, operation: impl Future<Output = T>) -> T {
+        let mut operation = pin!(operation);
+        loop {
+            tokio::select! {
+                biased;
+                output = &mut operation => return output,
+                () = sleep(PROGRESS_INTERVAL) => self.report_progress(),
+            }
+        }
+    }
+}
 
 /// Serves `stream`, which comes from `address`, until the peer closes it. `handshake` is dropped
 /// when the handshake ends, and cancelling its token ends the handshake.
@@ -89,11 +124,17 @@ async fn serve_requests(link: &Link, socket: Box<dyn Socket>) -> io::Result<()> 
     let (reader, writer) = tokio::io::split(socket);
     let (reply_sender, reply_queue) = mpsc::unbounded_channel();
     let fetcher = RelayFetcher::default();
+    let progress = ProgressReporter {
+        lane: link.lane,
+        reply_sender: &reply_sender,
+        reported_at: Mutex::new(Instant::now()),
+    };
+    let reader = InspectReader::new(reader, |_| progress.report_progress());
     let dispatch = async {
         let requests = link
             .receive::<Request>(reader)
             .try_filter_map(|envelope| std::future::ready(Ok(intercept_request(link, envelope))))
-            .map_ok(|envelope| complete_append(link, &fetcher, envelope).map(Ok))
+            .map_ok(|envelope| complete_append(link, &fetcher, &progress, envelope).map(Ok))
             .try_buffered(MAX_INCOMPLETE_APPENDS);
         let mut requests = pin!(requests);
         let mut running = FuturesUnordered::new();
@@ -148,14 +189,17 @@ fn intercept_request(link: &Link, envelope: Envelope<Request>) -> Option<Envelop
 async fn complete_append(
     link: &Link,
     fetcher: &RelayFetcher,
+    progress: &ProgressReporter<'_>,
     mut envelope: Envelope<Request>,
 ) -> Envelope<Request> {
     let context = &link.context;
     let completed = match &envelope.body {
         _ if !link.is_from_own_cluster(&envelope) => return envelope,
-        Request::RelayedAppend(append) => Box::pin(fetcher.complete(context, append.clone())).await,
+        Request::RelayedAppend(append) => {
+            Box::pin(progress.report_during(fetcher.complete(context, append.clone()))).await
+        }
         Request::StripedAppend(append) => {
-            Box::pin(assemble_append(context, link.peer, append)).await
+            Box::pin(progress.report_during(assemble_append(context, link.peer, append))).await
         }
         _ => return envelope,
     };
@@ -165,10 +209,7 @@ async fn complete_append(
     envelope
 }
 
-async fn handle_envelope(
-    link: &Link,
-    envelope: Envelope<Request>,
-) -> (u64, Result<Response, RequestError>) {
+async fn handle_envelope(link: &Link, envelope: Envelope<Request>) -> (u64, Reply) {
     if !link.is_from_own_cluster(&envelope)
         && !matches!(
             envelope.body,

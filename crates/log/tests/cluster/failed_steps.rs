@@ -1,7 +1,7 @@
 //! Nodes whose disk or connections fail in one step, and that keep running.
 
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidegate_core::ErrorCode;
 use tidegate_log::{LogFaults, ReplicatedLog, RequiredVersion};
@@ -98,44 +98,73 @@ async fn a_node_with_a_storage_failure_refuses_writes_at_once() {
     node.upsert("b").await;
 }
 
-/// Forwards `client` to `address`, unless it carries the entries of the replica in `blocked_replica`.
+/// What happens to the connections that carry a replica's entries.
+#[derive(Clone, Copy)]
+enum ReplicationFault {
+    Closed,
+    /// They stay open and deliver nothing, as with a wrong MTU.
+    Silent,
+    /// They deliver at most 10 KB a second.
+    Slow,
+}
+
+/// The affected replica, or `None` for all, and the fault.
+type ActiveFault = Option<(Option<u8>, ReplicationFault)>;
+
 async fn forward_connection(
     mut client: TcpStream,
     address: String,
-    mut blocked_replica: watch::Receiver<Option<u8>>,
+    active_fault: watch::Receiver<ActiveFault>,
 ) -> std::io::Result<()> {
     const REPLICATION_LANE: u8 = 1;
     // The preamble, the length of the greeting, and its version, replica and lane.
     let mut prefix = [0; 8];
     client.read_exact(&mut prefix).await?;
     let [.., replica, lane] = prefix;
-    let forward = async {
-        let mut server = TcpStream::connect(address).await?;
-        client.set_nodelay(true)?;
-        server.set_nodelay(true)?;
-        server.write_all(&prefix).await?;
-        tokio::io::copy_bidirectional(&mut client, &mut server).await
+    let find_fault = |fault: &ActiveFault| {
+        let (faulty_replica, fault) = (*fault)?;
+        (lane == REPLICATION_LANE && faulty_replica.is_none_or(|faulty| faulty == replica))
+            .then_some(fault)
     };
-    let is_blocked = |blocked: &Option<u8>| lane == REPLICATION_LANE && *blocked == Some(replica);
+    let mut server = TcpStream::connect(address).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    server.write_all(&prefix).await?;
+    let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+        (client.split(), server.split());
+    let forward_requests = async {
+        let mut buffer = [0; 1000];
+        while let length @ 1.. = client_reader.read(&mut buffer).await? {
+            let fault = find_fault(&active_fault.borrow());
+            match fault {
+                None => {}
+                Some(ReplicationFault::Closed) => break,
+                Some(ReplicationFault::Silent) => continue,
+                Some(ReplicationFault::Slow) => {
+                    tokio::time::sleep(Duration::from_micros(100 * length as u64)).await;
+                }
+            }
+            server_writer.write_all(&buffer[..length]).await?;
+        }
+        Ok(())
+    };
     tokio::select! {
-        biased;
-        _ = blocked_replica.wait_for(is_blocked) => Ok(()),
-        result = forward => result.map(drop),
+        result = forward_requests => result,
+        result = tokio::io::copy(&mut server_reader, &mut client_writer) => result.map(drop),
     }
 }
 
-#[tokio::test]
-async fn a_leader_whose_entries_reach_no_follower_hands_over() {
+/// Starts three nodes that connect through [`forward_connection`].
+async fn start_proxied_cluster(active_fault: &watch::Sender<ActiveFault>) -> Cluster {
     let mut cluster = Cluster::create(3, |_| {}).await;
-    let blocked_replica = watch::Sender::new(None);
     for node in &mut cluster.nodes {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = node.get_url().replace("http://", "");
         node.config.member.url = format!("http://{}", listener.local_addr().unwrap());
-        let blocked = blocked_replica.subscribe();
+        let fault = active_fault.subscribe();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(forward_connection(client, address.clone(), blocked.clone()));
+                tokio::spawn(forward_connection(client, address.clone(), fault.clone()));
             }
         });
     }
@@ -151,11 +180,36 @@ async fn a_leader_whose_entries_reach_no_follower_hands_over() {
         .unwrap();
     cluster.nodes[0].commit(encode_create_collection()).await;
     cluster.wait_until_converged().await;
+    cluster
+}
 
+async fn assert_follower_commits(fault: ReplicationFault) {
+    let active_fault = watch::Sender::new(None);
+    let cluster = start_proxied_cluster(&active_fault).await;
     let order = cluster.order_by_leadership().await;
-    blocked_replica.send_replace(Some(order[0] as u8));
+    active_fault.send_replace(Some((Some(order[0] as u8), fault)));
     // The first write may precede the end of the connections.
     for id in ["a", "b"] {
         cluster.nodes[order[1]].upsert(id).await;
     }
+}
+
+#[tokio::test]
+async fn a_leader_whose_entries_reach_no_follower_hands_over() {
+    assert_follower_commits(ReplicationFault::Closed).await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_replication_connections_are_silent_hands_over() {
+    assert_follower_commits(ReplicationFault::Silent).await;
+}
+
+#[tokio::test]
+async fn an_entry_whose_transfer_outlasts_a_ping_commits() {
+    let active_fault = watch::Sender::new(None);
+    let cluster = start_proxied_cluster(&active_fault).await;
+    active_fault.send_replace(Some((None, ReplicationFault::Slow)));
+    // About 50 KB, which is too small for striping and takes 5 s.
+    let ids = Vec::from_iter((0..190).map(|row| row.to_string()));
+    cluster.nodes[0].commit(encode_write(&ids, &[])).await;
 }
