@@ -20,6 +20,7 @@ use tidegate_core::{Error, Result};
 use utoipa::ToSchema;
 
 use super::reserved_keys::{escape_reserved_keys, restore_reserved_keys};
+use super::vector::parse_with_double_precision;
 
 /// Bytes on each side of a syntax error that its message repeats.
 const EXCERPT_RADIUS: usize = 16;
@@ -43,7 +44,7 @@ pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
             &body[..=offset],
             format!("a string must have at most the limit of {MAX_STRING_BYTES} bytes"),
         ),
-        None => match serde_json::from_slice(body) {
+        None => match parse_with_double_precision(|| serde_json::from_slice(body)) {
             Ok(Object(value)) => return Ok(value),
             Err(error) if error.classify() == Category::Data => (body, shorten(&error)),
             Err(error) => {

@@ -18,6 +18,7 @@ mod shards;
 pub(crate) mod status;
 mod status_page;
 mod tokens;
+mod vector;
 mod write;
 
 use std::sync::Arc;

@@ -4,13 +4,12 @@
 //! shared fields to each request type.
 
 use serde::{Deserialize, Serialize};
-use tidegate_core::limits::{MAX_DIMENSION, MAX_IDS_PER_REQUEST};
+use tidegate_core::limits::MAX_IDS_PER_REQUEST;
 use tidegate_proto as proto;
 use utoipa::ToSchema;
 
 use super::json::{BoundedList, Integer, Timestamp};
 
-pub(super) type Vector = BoundedList<f32, MAX_DIMENSION>;
 pub(super) type RowList<T> = BoundedList<T, MAX_IDS_PER_REQUEST>;
 
 /// A UUIDv7 of the current time. Copies of a write with one `request_id` apply at most once.

@@ -11,8 +11,9 @@ use super::call::{Call, PathParameter};
 use super::error::HttpResult;
 use super::json::{BoundedList, Integer, NonEmptyString, Object, RawJson, StoredJson, Timestamp};
 use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
-use super::options::{ReadReceipt, Vector, convert_all, define_read_request};
+use super::options::{ReadReceipt, convert_all, define_read_request};
 use super::projection::IncludeAttributes;
+use super::vector::Vector;
 
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new()

@@ -10,7 +10,8 @@ use super::call::{Call, PathParameter};
 use super::error::HttpResult;
 use super::json::{Integer, NonEmptyString, Object, RawJson, Timestamp, deserialize_present};
 use super::openapi::{Attributes, CollectionName, CollectionPath, Component, Filter, RowId};
-use super::options::{RowList, Vector, WriteResponse, convert_all, define_write_request};
+use super::options::{RowList, WriteResponse, convert_all, define_write_request};
+use super::vector::Vector;
 
 pub(super) fn create_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(write))
