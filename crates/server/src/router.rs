@@ -5,15 +5,14 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures::future::{BoxFuture, Either, ready};
+use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
 use tidegate_core::Error;
 use tidegate_node::{Node, StartingNode};
 use tokio::sync::SetOnce;
-use tower::ServiceExt;
 
 use crate::grpc::{self, GrpcRouter, KeylessCalls, WaitingStreams};
-use crate::http::{self, HttpError};
+use crate::http::{self, HttpError, HttpRouter};
 use crate::proxy;
 use crate::security::{ApiKeys, OriginPolicy};
 use crate::service::Service;
@@ -30,7 +29,7 @@ pub(crate) struct Router {
 
 struct Routes {
     service: Arc<Service>,
-    http: axum::Router,
+    http: HttpRouter,
     grpc: GrpcRouter,
 }
 
@@ -53,7 +52,7 @@ impl Router {
     pub(crate) fn set_service(&self, service: &Arc<Service>) -> anyhow::Result<()> {
         let routes = Routes {
             service: service.clone(),
-            http: http::create_router(service.clone()),
+            http: HttpRouter::new(service.clone()),
             grpc: GrpcRouter::new(service.clone())?,
         };
         anyhow::ensure!(
@@ -80,7 +79,7 @@ impl Router {
         refusal: Option<Error>,
         keyless_calls: &KeylessCalls,
         waiting_streams: &WaitingStreams,
-    ) -> impl Future<Output = Response> + Send + use<> {
+    ) -> BoxFuture<'static, Response> {
         let is_grpc = is_grpc_request(&request);
         let refusal = refusal.or_else(|| {
             self.origin_policy
@@ -90,14 +89,14 @@ impl Router {
                 .filter(|_| request.uri().path() != http::STATUS_SCRIPT_PATH)
         });
         let Some(routes) = self.routes.get() else {
-            return Either::Right(match refusal {
+            return match refusal {
                 Some(error) => ready(create_error_response(error, is_grpc)).boxed(),
                 None => (self.startup.clone().answer_request(request))
                     .unwrap_or_else(move |error| create_error_response(error, is_grpc))
                     .boxed(),
-            });
+            };
         };
-        let response: BoxFuture<_> = match (refusal, &routes.service.node) {
+        match (refusal, &routes.service.node) {
             (Some(error), _) => ready(create_error_response(error, is_grpc)).boxed(),
             (None, Node::Index(node)) if proxy::needs_log_node(request.uri().path()) => {
                 let (service, node) = (routes.service.clone(), node.clone());
@@ -110,12 +109,8 @@ impl Router {
                 pass.unwrap_or_else(convert_error).boxed()
             }
             (None, _) if is_grpc => routes.grpc.route(request, keyless_calls, waiting_streams),
-            (None, _) => {
-                let response = routes.http.clone().oneshot(request);
-                return Either::Left(response.map(IntoResponse::into_response));
-            }
-        };
-        Either::Right(response)
+            (None, _) => routes.http.route(request),
+        }
     }
 }
 

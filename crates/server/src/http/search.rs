@@ -169,7 +169,7 @@ impl From<proto::SearchResponse> for SearchResponse {
 #[utoipa::path(post, path = "/v1/collections/{name}/search", tag = "search",
     params(CollectionPath), request_body = SearchRequest,
     responses((status = OK, description = "The hits", body = SearchResponse)))]
-async fn search(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+pub(super) async fn search(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
     let convert = |mut body: SearchRequest| convert_search!(body => SearchRequest { collection, options: body.take_options(), });
     call.execute_body::<_, _, SearchResponse>(convert).await
 }

@@ -138,7 +138,7 @@ define_write_request! {
 #[utoipa::path(post, path = "/v1/collections/{name}/write", tag = "rows", params(CollectionPath),
     request_body = WriteRequest,
     responses((status = OK, description = "The write is committed", body = WriteResponse)))]
-async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
+pub(super) async fn write(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
     let convert = |mut body: WriteRequest| proto::WriteRequest {
         read_watermark: None,
         options: body.take_options(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use futures::FutureExt;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_node::Node;
 use tidegate_proto::{request, response};
@@ -85,7 +86,7 @@ impl Authenticator {
         };
         let key = parse_bearer_key(authorization);
         let (name, key) = key.and_then(parse_key_name).zip(key).ok_or(refusal)?;
-        let key = Box::pin(self.cache.load_key(name, key)).await;
+        let key = self.cache.load_key(name, key).boxed().await;
         key.map(Caller::Stored)
             .map_err(|error| convert_lag_error(error, is_read(&request.method, request.uri.path())))
     }

@@ -150,6 +150,21 @@ async fn misplaced_and_malformed_options_are_refused() {
 }
 
 #[tokio::test]
+async fn searches_and_writes_decode_the_collection_name() {
+    let node = TestNode::start().await;
+    let write = json!({"upserts": [{"id": "a", "vector": [1, 0]}]});
+    let reply = node.post("/v1/collections/n%6Ftes/write", write).await;
+    let query = json!({"vector": [1, 0], "k": 1, "token": reply.expect_success()["token"]});
+    for path in [SEARCH, "/v1/collections/%6Eotes/search"] {
+        let response = node.post(path, &query).await.expect_success();
+        assert_eq!(get_ids(&response["hits"]), ["a"]);
+    }
+    node.post("/v1/collections/%FF/search", &query)
+        .await
+        .expect_invalid(&["percent-encoded", "%FF"]);
+}
+
+#[tokio::test]
 async fn unknown_paths_and_methods_get_json_errors() {
     let node = TestNode::start().await;
     node.get("/v2/status")
