@@ -110,6 +110,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The CPU outside the index](decisions/serving/cost-outside-the-index.md)
 - [Search latency while the leader changes](decisions/serving/failover-latency.md) (superseded)
 - [The gate](decisions/serving/gate.md)
+- [The cost of plain HTTP](decisions/serving/http-cost.md)
 - [Lagging replicas: waiting, rerouting, or both](decisions/serving/lag-handling.md)
 - [A write counts its deletes before it applies them](decisions/serving/max-deleted-count.md)
 - [Overload: keeping the queue where it can be seen](decisions/serving/overload.md) (superseded)
