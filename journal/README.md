@@ -523,6 +523,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A learner disabled the guard for damaged rows of a single node](bugs/learner-disables-damaged-row-guard.md)
 - [A learner's log hid the loss on a majority](bugs/learner-hides-shortened-majority.md)
 - [`proceed-without` lost a write that a running learner had](bugs/learner-makes-returning-member-drop-write.md)
+- [A removed voter counted as a reporter of a partial rejoin](bugs/leaving-voter-counts-as-reporter.md)
 - [An increment by a key with fewer collections dropped the others from its chain](bugs/limited-key-increment-drops-collections.md)
 - [A node deleted other files in a linked index directory](bugs/linked-index-directory-loses-other-files.md)
 - [A load mismatch hides a dispute, and a wrong row replaces the intact copies](bugs/load-mismatch-hides-dispute.md)

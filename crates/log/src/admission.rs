@@ -18,6 +18,7 @@
 
 mod emptied_voters;
 mod partial_rounds;
+mod voter_sets;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ use tokio::time::Instant;
 pub(crate) use self::emptied_voters::{MemberLog, find_emptied_majority};
 use self::partial_rounds::fetch_run_reports;
 pub(crate) use self::partial_rounds::{RunAnswer, report_run};
+use self::voter_sets::{can_commit_alone, find_evidence_rule};
 use crate::branch::{Branch, ReportedBranches};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
@@ -332,8 +334,7 @@ impl RejoinCoordinator<'_> {
         let (silent_voters, voters): (Vec<_>, Vec<_>) = voters
             .filter_map(|voter| self.members.get(voter).cloned())
             .partition(|voter| self.failed_urls.contains(&voter.url));
-        let membership = newest.membership.log_id().map(to_position)?;
-        let rule = EvidenceRule::new(membership, newest.report.voters.len());
+        let rule = find_evidence_rule(&newest.membership, &newest.report.voters)?;
         let (fence, waiver_epoch) = {
             let rejoin = self.consensus.rejoin.lock();
             (rejoin.get_fence(), rejoin.get_waiver_epoch())
@@ -731,15 +732,12 @@ impl RejoinCoordinator<'_> {
 
     /// Returns the last lost entry if this node may have flushed it as the only voter, which commits it.
     ///
-    /// The disk can be a copy from before the cluster grew. Once every voter set of the newest log has
-    /// another voter, no entry commits without a peer, and neither does a return to one voter.
+    /// The disk can be a copy from before the cluster grew, so the newest log decides.
     fn find_lost_sole_commit(&self) -> Option<LogPosition> {
-        let own_set = BTreeSet::from([self.context.get_replica()]);
-        let has_grown = self.newest.as_ref().is_some_and(|newest| {
-            let voter_sets = newest.membership.membership().get_joint_config();
-            !voter_sets.is_empty() && !voter_sets.contains(&own_set)
-        });
-        (self.missing.last_log).filter(|_| self.was_sole_voter && !has_grown)
+        let replica = self.context.get_replica();
+        let may_be_committed = (self.newest.as_ref())
+            .is_none_or(|newest| can_commit_alone(&newest.membership, replica));
+        (self.missing.last_log).filter(|_| self.was_sole_voter && may_be_committed)
     }
 
     /// Returns whether this replica, at its current URL, is a member or a voter that is leaving.

@@ -43,7 +43,7 @@ async fn interrupt_refill_of_founder() -> Cluster {
 }
 
 #[tokio::test]
-async fn a_rolled_back_founder_does_not_wait_for_an_uncommitted_entry_after_the_growth() {
+async fn a_rolled_back_founder_does_not_revive_the_voter_that_it_has_removed() {
     let cluster = Cluster::start_first_alone(2).await;
     let founder = &cluster.nodes[0];
     // The founder has stored that it is the only voter.
@@ -51,14 +51,23 @@ async fn a_rolled_back_founder_does_not_wait_for_an_uncommitted_entry_after_the_
     let marker_path = founder.config.directory.join("sole-voter");
     wait_until("the marker", || marker_path.exists()).await;
     grow_cluster(&cluster, 1).await;
-    founder.block_peers([1]);
-    assert!(founder.try_upsert("uncommitted").await.is_err());
+    let peer = &cluster.nodes[1];
+    while cluster.order_by_leadership().await[0] != 0 {
+        peer.get_log().hand_over_leadership().await;
+    }
+    // The peer receives neither its removal nor the write.
+    peer.delay_log_delivery(TIMEOUT);
+    let log = founder.get_log();
+    complete_removal(|| log.remove_member(1)).await;
+    peer.stop();
+    founder.upsert("alone").await;
     founder.stop();
     founder.roll_back_directory();
     founder.start();
-    founder.upsert("after").await;
-    cluster.wait_until_converged().await;
-    assert!(founder.has_row("last") && !founder.has_row("uncommitted"));
+    peer.start();
+    tokio::time::sleep(4 * OBSERVATION_PERIOD).await;
+    founder.assert_upsert_is_refused("refused").await;
+    peer.assert_upsert_is_refused("refused").await;
 }
 
 #[tokio::test]
