@@ -31,6 +31,8 @@ const MAX_TAIL_POOL_TAIL_COUNT: usize = 2;
 const POOL_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// It must have fallen behind by this much, because single batches also pay for a step of training.
 const MAX_POOL_DEFICIT: Duration = Duration::from_millis(300);
+/// Up to this much of the time that its earlier batches saved makes up for that.
+const MAX_POOL_SAVING: Duration = Duration::from_secs(1);
 /// The assumed cost of a row until one batch has been timed.
 const INITIAL_ROW_DURATION: Duration = Duration::from_micros(50);
 const MIN_BATCH_LIMIT: usize = 3 * BATCH_ROWS;
@@ -147,9 +149,9 @@ struct IndexProgress {
     batch_limit: usize,
     /// How long one thread takes to insert a row, averaged over recent batches.
     row_duration: Duration,
-    /// How much longer than that the recent batches of the thread pool took in all.
-    pool_deficit: Duration,
-    /// When that last exceeded its limit.
+    /// How many seconds less than that the recent batches of the thread pool took in all.
+    saved_seconds: f32,
+    /// When the pool last fell too far behind.
     pool_starved_at: Option<Instant>,
     waiting_since: Option<Instant>,
     is_maintenance_due: bool,
@@ -157,10 +159,10 @@ struct IndexProgress {
 
 impl IndexProgress {
     fn record_parallel_batch(&mut self, row_count: usize, duration: Duration, now: Instant) {
-        let serial_duration = self.row_duration * row_count as u32;
-        self.pool_deficit = (self.pool_deficit + duration).saturating_sub(serial_duration);
-        if self.pool_deficit > MAX_POOL_DEFICIT {
-            (self.pool_deficit, self.pool_starved_at) = (Duration::ZERO, Some(now));
+        let saving = self.row_duration.as_secs_f32() * row_count as f32 - duration.as_secs_f32();
+        self.saved_seconds = (self.saved_seconds + saving).min(MAX_POOL_SAVING.as_secs_f32());
+        if self.saved_seconds < -MAX_POOL_DEFICIT.as_secs_f32() {
+            (self.saved_seconds, self.pool_starved_at) = (0.0, Some(now));
         }
     }
 
@@ -467,13 +469,20 @@ mod tests {
     fn a_pool_is_starved_only_once_its_slow_batches_add_up() {
         let (mut progress, now) = (IndexProgress::default(), Instant::now());
         progress.row_duration = Duration::from_micros(20);
-        for _ in 0..10 {
-            progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
-            progress.record_parallel_batch(20_000, Duration::from_millis(100), now);
-        }
         progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
         assert!(!progress.is_pool_slower(8, now));
         progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
+        assert!(progress.is_pool_slower(8, now));
+    }
+
+    #[test]
+    fn fast_batches_of_a_pool_pay_for_a_long_step_of_training_up_to_a_limit() {
+        let (mut progress, now) = (IndexProgress::default(), Instant::now());
+        progress.row_duration = Duration::from_micros(20);
+        progress.record_parallel_batch(1_000_000, Duration::from_secs(2), now);
+        progress.record_parallel_batch(1_000, Duration::from_millis(800), now);
+        assert!(!progress.is_pool_slower(8, now));
+        progress.record_parallel_batch(1_000, Duration::from_millis(800), now);
         assert!(progress.is_pool_slower(8, now));
     }
 
