@@ -61,8 +61,39 @@ Of the first row's 50 µs, placing new rows took 12, draining 20, projecting 4, 
 
 We use 1.25. A rebuild removes the extra entries.
 
+## In the server
+
+`bench --load-only` against one replica on 8 cores, with its files in memory. Other work, at times on the same cores, changed the rate of one binary by up to 1.8 times. These are all 8-core runs of the last two builds that were measured.
+They were not strictly alternated, and 4M rows were not run.
+
+| Rows | Rows/s before | After | CPU µs a row before | After | Index bytes a row before | After |
+|---|---|---|---|---|---|---|
+| Text-like, 1M × 768 | 14,600; 26,300 | 60,000; 69,500 | 211; 151 | 99; 90 | 304 | |
+| Text-like, 3M × 768 | 28,100 | 43,400; 48,600 | 171 | 98; 94 | 278 | 297; 328 |
+| MPNet, 230,000 | 34,100; 40,700 | 61,600; 69,500 | 117; 109 | 91; 83 | 293; 341 | 385; 433 |
+| Topics, 3M × 64 | 124,000; 180,000; 180,000 | 213,000; 231,000; 278,000 | 39; 29; 30 | 24; 21; 19 | 80; 80; 76 | 80; 79; 81 |
+
+**The targets of 4 times the rate on 0.4 times the CPU, and 0.5 times at 64 dimensions, were missed.** The CPU is about 0.55 and 0.68 times, and the rate about twice.
+The index is also larger in the server than alone, where it takes 273 to 291 bytes a row. We suspect blocks that cannot be reused while the calibrator's long searches pin an epoch; that was not confirmed.
+
+| A row at 3M × 768 | Measured µs | Limit | How the limit was counted |
+|---|--:|--:|---|
+| Placing and training | 57 | 26 | One global build, as in the prototype |
+| Calibration | 10 | 1 | One model at the end |
+| Requests, log and row store | 27 | 5 | Copying and checksumming the row |
+
+The server used 4.5 to 6.2 of its 8 cores. One thread applies all entries, at about 4 µs a row, and the threads wait for each other between steps. A model still needs about 30 CPU seconds
+after a load of text-like rows. In two runs, 8,000 searches/s overloaded the replica for longer after the load than in one run of the old binary.
+
+A rebuild of 230,000 MPNet rows took 4 s on 4 cores beside 1,000 searches/s and 3,000 writes/s, with no failure and a search p99 of 12 ms.
+At 4M × 768 the index alone took 45 µs a row to build and 53 to load. The process peaked at 1.19 and 1.18 times the index's reported bytes, and 1.02 and 1.05 times its own final size.
+
+**A lagging tail** now goes to up to four threads with the indexer's priority, before the pool and when that is starved. Its gain under overload was not isolated.
+
 ## What failed
 
+- **Areas in several bands.** Under `dot`, on 300,000 rows in clusters of 25 with varied norms, 0.19% to 0.5% of the searches between clusters had a recall under 0.5. Regional training had at most 0.12%.
+  Retraining sooner still left 0.28% with one seed of three. The cause is unknown, so only a band with 90% of the entries has areas. That share was not measured after a global build.
 - **We expected 18 µs for retraining a row, and measured 31.** The kernel is near its limit: the projection does 1.7 billion VNNI instructions a second on a shared core. The rest is reading, rotating and encoding.
 - **The first areas retrained each row 1.9 times.** They started whenever one region neared the growth at which regional training begins, and regions vary widely. That limit is now 2.8 times the new size.
 - **A penalty on long lists,** for the secondary entry or in k-means, did not lower the entries of a search: 1.15 to 1.17 times the search time instead of 1.11 on text, and 1.03 instead of 1.05 on topics.

@@ -36,6 +36,10 @@ const MAX_UNPAID_GROWTH: f32 = 1.76;
 /// The regions of an area have at least this share of the highest growth.
 const MIN_GROWTH_SHARE: f32 = 0.85;
 
+/// Only a band with this share of the entries has areas. With them in several bands, 0.3% of the searches
+/// between small clusters had a recall under 0.5, against 0.1% after regional training.
+const MIN_BAND_SHARE: f32 = 0.9;
+
 const GLOBAL_ITERATION_COUNT: usize = 2;
 /// The clusters of adjacent old lists that local iterations improve together.
 const MAX_SEEDED_CLUSTER_COUNT: usize = MAX_PANEL_LENGTH / 2;
@@ -127,6 +131,15 @@ impl Writer<'_> {
                     lists.training.get_trained_size(list).unwrap_or(target_size);
             }
         }
+        let mut band_sizes = [0; 1 << u8::BITS];
+        for region in regions.iter().filter(|region| !region.lists.is_empty()) {
+            band_sizes[usize::from(layer.get_band(region.group).0)] += region.entry_count;
+        }
+        let min_band_size = (MIN_BAND_SHARE * band_sizes.iter().sum::<usize>() as f32) as usize;
+        regions.retain(|region| {
+            !region.lists.is_empty()
+                && band_sizes[usize::from(layer.get_band(region.group).0)] >= min_band_size
+        });
         let first = (regions.iter()).max_by_key(|region| region.get_growth().to_bits());
         let Some(first) = first
             .filter(|first| first.get_growth() >= min_growth)
@@ -136,10 +149,7 @@ impl Writer<'_> {
         };
         let min_growth =
             (MIN_GROWTH_SHARE * first.get_growth().min(MAX_UNPAID_GROWTH)).max(MIN_GROWTH);
-        regions.retain(|region| {
-            region.get_growth() >= min_growth
-                && layer.get_band(region.group) == layer.get_band(first.group)
-        });
+        regions.retain(|region| region.get_growth() >= min_growth);
         let center = self.tree.load_centroids(1, &[first.group]);
         regions.sort_by_cached_key(|region| {
             (layer.get_centroid(region.group).compute_squared_l2(&center)).to_bits()

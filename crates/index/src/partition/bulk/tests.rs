@@ -202,6 +202,7 @@ fn a_stream_with_removals_and_new_topics_is_trained_by_areas_without_a_peak_of_m
         let (rows, mut queries) = generate_data(128, STREAM_LENGTH as usize, |index, vector| {
             scale_vector(&mut vector[32..], 0.1);
             vector.rotate_right(usize::from(index >= 60_000) * 64);
+            tidegate_kernels::normalize(vector);
         });
         let rng = &mut StdRng::seed_from_u64(1);
         queries.fill_with(|| add_noise(&mut rng.clone(), rows.choose(rng).unwrap(), 0.1));
