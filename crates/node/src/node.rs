@@ -84,7 +84,7 @@ impl Node {
     /// If its `collection` is known, that includes a search beyond the share of the caller's key in it.
     pub fn check_read_capacity(&self, collection: Option<&str>) -> Result<()> {
         let executor = self.get_executor();
-        let flow = collection.map(|name| Flow::new(ResponseAccount::get_current(), name));
+        let flow = collection.map(|name| Flow::new(ResponseAccount::get_current().key_hash, name));
         if executor.should_refuse_read(flow, Arrival::Single) {
             return Err(executor.shed_read());
         }

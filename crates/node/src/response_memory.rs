@@ -40,8 +40,8 @@ static COORDINATOR_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Whether a [`CoordinatorCharge`] has priority over the others.
 static IS_PRIORITY_TAKEN: AtomicBool = AtomicBool::new(false);
 
-/// The part of [`UNSENT_BYTES`] of each account.
-static ACCOUNT_BYTES: Mutex<BTreeMap<ResponseAccount, usize>> = Mutex::new(BTreeMap::new());
+/// The part of [`UNSENT_BYTES`] of each [`ResponseAccount::key_index`].
+static ACCOUNT_BYTES: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: ResponseAccount;
@@ -50,9 +50,11 @@ tokio::task_local! {
 /// The API key to which responses are charged. The default stands for no key, and has no share.
 ///
 /// Code that continues a request in another task or thread must pass its account on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ResponseAccount {
-    /// Identifies the key.
+    /// Identifies the key, for its share of the CPU.
+    pub key_hash: u64,
+    /// Identifies its share of the memory, which stored keys can have in common.
     pub key_index: usize,
     /// The number of keys that the node accepts.
     pub key_count: usize,
@@ -79,7 +81,8 @@ impl ResponseAccount {
     /// Returns whether the account has no more unsent bytes than are reserved for it.
     fn is_within_share(self) -> bool {
         let share_bytes = MAX_UNSENT_BYTES.checked_div(RESERVE_DIVISOR * self.key_count);
-        share_bytes.is_some_and(|bytes| *ACCOUNT_BYTES.lock().entry(self).or_default() <= bytes)
+        share_bytes
+            .is_some_and(|bytes| *ACCOUNT_BYTES.lock().entry(self.key_index).or_default() <= bytes)
     }
 }
 
@@ -144,7 +147,7 @@ impl ResponseCharge {
         if current != previous {
             UNSENT_BYTES.fetch_add(current.wrapping_sub(previous), Ordering::Relaxed);
             let mut accounts = ACCOUNT_BYTES.lock();
-            let account_bytes = accounts.entry(self.account).or_default();
+            let account_bytes = accounts.entry(self.account.key_index).or_default();
             *account_bytes = *account_bytes + current - previous;
         }
     }

@@ -47,6 +47,7 @@ async fn unsent_responses_of_one_key_leave_another_key_its_share() {
         let account = ResponseAccount {
             key_index,
             key_count: KEYS.len() + 2,
+            ..ResponseAccount::default()
         };
         account.run_function(|| ResponseCharge::record(byte_count))
     };

@@ -62,10 +62,16 @@ The commit by itself (e2f1c777 against f0e6a261), in three alternating runs of o
 
 At 3M rows, single runs answered all of 6,000 searches/s until the tail filled after 45 s, and 9,600 of 12,500 on 7.7 cores.
 
+## What a tester found
+
+An independent tester (a model) found no wrong answer, and two gaps in fairness beside 256 costly searches of one key. Flows used the 64 memory accounts of stored keys, so a key with the same account lost 16 of 17 searches.
+Subqueries carried no key, so on shards every other key lost 8 of 8 exact searches. Flows now use the hash of the key's name, which subqueries carry.
+
 ## What remains
 
 - **A search costs 400 to 500 µs,** so 12,500 a second need 5 to 6 cores. Its recall is 0.985 to 0.99 for a promise of 0.95, because the rule limits the predicted misses of each query to 4%, and their mean is then 1.4%.
 - **Every search scans the whole tail,** although only one whose token is newer than the main structure needs it. Under load, the others could be answered at an older watermark. The reclaimer would have to keep that watermark open.
 - A search for more than 10 hits is still classed as long by its size, which at 3M × 768 is from about 13 hits.
-- Stored keys share 64 accounts, so two of them can be one flow. A key with many collections gets a share for each.
+- A key with many collections gets a share for each.
+- A unary gRPC search, and one that is refused at the socket, has no known collection. Only its I/O thread's overload refuses it before it is decoded.
 - Costly and cheap searches of one flow are shed alike.

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use tidegate_core::RowKey;
 
-use crate::ResponseAccount;
-
 /// Flows that share an entry of [`ReadCosts`] only blur each other's estimate.
 const COST_ENTRY_COUNT: usize = 1024;
 /// An estimate is the mean of about this many reads.
@@ -17,9 +15,9 @@ const SMOOTHED_READ_COUNT: u32 = 32;
 pub(crate) struct Flow(pub(super) u64);
 
 impl Flow {
-    pub(crate) fn new(account: ResponseAccount, collection: &str) -> Self {
+    pub(crate) fn new(key_hash: u64, collection: &str) -> Self {
         let collection_hash = RowKey::from_id(collection).0;
-        Self(collection_hash.wrapping_add(account.key_index as u64))
+        Self(collection_hash.wrapping_add(key_hash))
     }
 }
 

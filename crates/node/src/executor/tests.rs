@@ -106,8 +106,14 @@ async fn long_reads_and_short_batch_subqueries_are_charged_to_the_bulk_class() {
 async fn a_running_read_stops_at_its_deadline() {
     let executor = start_executor(1);
     let schedule = create_schedule(Duration::from_secs(1));
-    let output = executor.run_bulk(FLOW, schedule, run_until_cancelled).await;
-    assert!(output.unwrap_err().message.contains("timeout_ms"));
+    let (sender, receiver) = oneshot::channel();
+    let read = executor.run_bulk(FLOW, schedule, move || {
+        run_until_cancelled();
+        sender.send(()).unwrap();
+    });
+    // The worker stops the read, although its caller has not seen the deadline.
+    receiver.await.unwrap();
+    assert!(read.await.unwrap_err().message.contains("timeout_ms"));
 }
 
 #[tokio::test]

@@ -25,7 +25,8 @@ pub(crate) trait Read: Send + Sync + Sized + 'static {
 
     fn get_executor(&self) -> &Arc<Executor>;
 
-    fn get_collection_name(&self) -> &str;
+    /// `key_hash` is that of the key which has sent the request to this node.
+    fn get_flow(&self, key_hash: u64) -> Flow;
 
     fn get_schedule(&self) -> ReadSchedule;
 
@@ -131,7 +132,7 @@ pub(super) async fn resume_read<R: Read>(
 ) -> Result<R::Response> {
     let executor = Arc::clone(read.get_executor());
     let account = ResponseAccount::get_current();
-    let flow = Flow::new(account, read.get_collection_name());
+    let flow = read.get_flow(account.key_hash);
     let respond = move |read: &mut R, view: &ReadView| {
         account.run_function(|| build_charged_response(read, view))
     };

@@ -52,12 +52,16 @@ pub(crate) fn start_searches<S: FramedSearch>(
 ) -> BatchFutures {
     let (executor, account) = (node.get_executor(), ResponseAccount::get_current());
     let mut futures = BatchFutures::new();
-    while let Some(first) = requests.first().cloned() {
-        let collection = first.find_collection();
-        let flow = Flow::new(account, &String::from_utf8_lossy(collection));
+    let find_flow = |request: &EncodedRequest| {
+        let (collection, key_hash) = request.find_origin();
+        let collection = String::from_utf8_lossy(collection);
+        Flow::new(key_hash.unwrap_or(account.key_hash), &collection)
+    };
+    while let Some(first) = requests.first() {
+        let (flow, kind) = (find_flow(first), first.kind);
         let max_length = executor.get_max_job_length(flow).min(requests.len());
         let mut job_requests = Vec::with_capacity(max_length);
-        let is_in_flow = |request: &mut EncodedRequest| request.find_collection() == collection;
+        let is_in_flow = |request: &mut EncodedRequest| find_flow(request) == flow;
         job_requests.extend(requests.extract_if(.., is_in_flow).take(max_length));
         let (sender, receiver) = oneshot::channel();
         let job = SearchJob {
@@ -69,7 +73,7 @@ pub(crate) fn start_searches<S: FramedSearch>(
             sender: Some(sender),
         };
         // A coordinator has admitted the other kinds. Dropping a job sheds its searches.
-        if first.kind != Some(BatchKind::Search)
+        if kind != Some(BatchKind::Search)
             || !executor.should_refuse_read(Some(flow), Arrival::Framed)
         {
             executor.push_job(flow, Box::new(job));

@@ -23,7 +23,9 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 pub(crate) use self::execution::{Read, execute_read};
 pub(crate) use self::framed::{FramedSearch, start_searches};
 pub(crate) use self::search::{Hits, answer_search, copy_hits, find_hits, select_target};
-use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin, end_interactive_time_slice};
+use crate::executor::{
+    Executor, Flow, ReadSchedule, ViewCache, ViewOrigin, end_interactive_time_slice,
+};
 use crate::filter_memory::{FilterCharge, parse_charged_filter};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reader::Reader;
@@ -133,8 +135,9 @@ impl<R: LocalRead> Read for ClientRead<R> {
         &self.node.reader.executor
     }
 
-    fn get_collection_name(&self) -> &str {
-        self.request.get_target(&self.parsed).get_collection_name()
+    fn get_flow(&self, key_hash: u64) -> Flow {
+        let target = self.request.get_target(&self.parsed);
+        Flow::new(key_hash, target.get_collection_name())
     }
 
     fn get_schedule(&self) -> ReadSchedule {

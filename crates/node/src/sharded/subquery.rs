@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
-use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin};
+use crate::executor::{Executor, Flow, ReadSchedule, ViewCache, ViewOrigin};
 use crate::filter_memory::FilterCharge;
 use crate::gate::GateOutcome;
 use crate::node::refuse_role;
@@ -262,8 +262,8 @@ impl Read for Subquery {
         self.node.get_executor()
     }
 
-    fn get_collection_name(&self) -> &str {
-        &self.query.collection
+    fn get_flow(&self, _peer_key_hash: u64) -> Flow {
+        Flow::new(self.query.key_hash, &self.query.collection)
     }
 
     fn get_schedule(&self) -> ReadSchedule {

@@ -61,25 +61,35 @@ impl EncodedRequest {
         result.is_ok() && max_count >= row_count
     }
 
-    /// Returns the name of the collection, or no bytes if the request has none or is malformed.
-    pub fn find_collection(&self) -> &[u8] {
-        let field_numbers: &[u32] = match self.kind {
-            Some(BatchKind::Search | BatchKind::Write) => &[1],
-            Some(BatchKind::ShardSearch) => &[3, 6],
-            Some(BatchKind::ScoreRows) => &[1, 6],
-            None => &[],
+    /// Returns the name of the collection, and the `key_hash` of a subquery. A malformed request, which
+    /// fails when it is decoded, may lack them.
+    pub fn find_origin(&self) -> (&[u8], Option<u64>) {
+        let body = self.get_body();
+        let query_field = match self.kind {
+            Some(BatchKind::ShardSearch) => 3,
+            Some(BatchKind::ScoreRows) => 1,
+            _ => return (find_fields(body, [1])[0], None),
         };
-        (field_numbers.iter()).fold(self.get_body(), |message, &expected_number| {
-            let mut content = &[][..];
-            let result = visit_fields(message, |number, wire_type, value| {
-                if number == expected_number {
-                    content = strip_length(wire_type, value)?;
-                }
-                Ok(())
-            });
-            result.map_or(&[], |()| content)
-        })
+        let [query] = find_fields(body, [query_field]);
+        let [collection, key_hash] = find_fields(query, [6, 51]);
+        let key_hash = key_hash.try_into().map_or(0, u64::from_le_bytes);
+        (collection, Some(key_hash))
     }
+}
+
+/// Returns the content of each field of `message` that `numbers` names, or no bytes if it has none.
+fn find_fields<const COUNT: usize>(message: &[u8], numbers: [u32; COUNT]) -> [&[u8]; COUNT] {
+    let mut contents = [&[][..]; COUNT];
+    let _ = visit_fields(message, |number, wire_type, value| {
+        if let Some(index) = numbers.iter().position(|&other| other == number) {
+            contents[index] = match wire_type {
+                WireType::LengthDelimited => strip_length(wire_type, value)?,
+                _ => value,
+            };
+        }
+        Ok(())
+    });
+    contents
 }
 
 /// Calls `visit` with the field number, the wire type and the encoded value of each field.

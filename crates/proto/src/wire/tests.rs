@@ -129,10 +129,11 @@ fn a_frame_splits_into_its_requests() {
 }
 
 #[test]
-fn the_collection_of_a_request_is_found_without_decoding() {
+fn the_origin_of_a_request_is_found_without_decoding() {
     let query = Some(PartialQuery {
         collection: "notes".into(),
         vector: vec![1.0; 100],
+        key_hash: 7,
         ..Default::default()
     });
     let search = SearchRequest {
@@ -150,10 +151,18 @@ fn the_collection_of_a_request_is_found_without_decoding() {
         ScoreRowsRequest::default().into_body(),
     ];
     let requests = Vec::from_iter(bodies.map(Some).map(|body| Request { id: 1, body }));
-    let (frame, mut names) = (RequestFrame { requests }.encode_to_vec(), Vec::new());
-    let push_name = |request: EncodedRequest| names.push(request.find_collection().to_vec());
-    split_frame(&frame.into(), push_name).unwrap();
-    assert_eq!(names, ["notes", "notes", "notes", ""].map(str::as_bytes));
+    let (frame, mut split) = (RequestFrame { requests }.encode_to_vec(), Vec::new());
+    split_frame(&frame.into(), |request| split.push(request)).unwrap();
+    let expected = [
+        ("notes", None),
+        ("notes", Some(7)),
+        ("notes", Some(7)),
+        ("", Some(0)),
+    ];
+    assert_eq!(
+        Vec::from_iter(split.iter().map(EncodedRequest::find_origin)),
+        expected.map(|(name, key_hash)| (name.as_bytes(), key_hash))
+    );
 }
 
 #[test]

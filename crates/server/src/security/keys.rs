@@ -113,14 +113,17 @@ impl ApiKeys {
         let key_count = self.read.len() + self.write.len() + self.admin.len();
         if let Ok((key_index, _)) = self.find_key(authorization) {
             return ResponseAccount {
+                key_hash: key_index as u64,
                 key_index,
                 key_count,
             };
         }
         // Only a valid key gets responses that are charged, so its name need not be verified here.
         let name = parse_bearer_key(authorization).and_then(parse_key_name);
-        name.map_or_else(Default::default, |name| ResponseAccount {
-            key_index: key_count + RowKey::from_id(name).0 as usize % STORED_KEY_ACCOUNT_COUNT,
+        let key_hash = name.map(|name| RowKey::from_id(name).0);
+        key_hash.map_or_else(Default::default, |key_hash| ResponseAccount {
+            key_hash,
+            key_index: key_count + key_hash as usize % STORED_KEY_ACCOUNT_COUNT,
             key_count: key_count + STORED_KEY_ACCOUNT_COUNT,
         })
     }
@@ -179,4 +182,27 @@ pub(super) fn parse_bearer_key(authorization: Option<&[u8]>) -> Option<&[u8]> {
 pub(super) fn create_invalid_key_error() -> Error {
     let message = "the API key in the `Authorization` header is not valid";
     Error::new(ErrorCode::Unauthenticated, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn every_stored_key_has_its_own_share_of_the_cpu() {
+        let keys = ApiKeys {
+            admin: vec!["admin-key-of-the-test".parse().unwrap()],
+            ..ApiKeys::default()
+        };
+        let find_key_hash = |number| {
+            let header = format!("Bearer tgk.tenant-{number}.secret");
+            keys.find_account(Some(header.as_bytes())).key_hash
+        };
+        assert_eq!(
+            HashSet::<_>::from_iter((0..1000).map(find_key_hash)).len(),
+            1000
+        );
+    }
 }

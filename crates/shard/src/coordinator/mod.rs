@@ -123,6 +123,8 @@ impl<'a> Search<'a> {
 pub struct SearchBatch<'a> {
     /// The name of the collection.
     pub collection: &'a str,
+    /// Identifies the caller's API key.
+    pub key_hash: u64,
     /// At least one.
     pub searches: &'a [Search<'a>],
     /// The rows that the session's token names.

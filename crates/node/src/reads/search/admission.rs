@@ -10,10 +10,10 @@ use tidegate_shard::coordinator::{Search, SearchBatch};
 
 use super::MAX_INLINE_SEARCHES;
 use super::request::{ParsedRequest, SearchOperation};
-use crate::Node;
 use crate::gate::{GateOutcome, GateSource, ReadRequirements};
 use crate::node::dispatch;
 use crate::reads::{build_no_cluster_error, build_not_ready_error};
+use crate::{Node, ResponseAccount};
 
 /// What the answer to an admitted search must satisfy.
 #[derive(Clone, Copy)]
@@ -108,6 +108,7 @@ impl Admission {
     ) -> SearchBatch<'a> {
         SearchBatch {
             collection,
+            key_hash: ResponseAccount::get_current().key_hash,
             searches,
             own_rows,
             sketches,

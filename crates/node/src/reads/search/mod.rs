@@ -37,7 +37,7 @@ use super::{
     FramedSearch, Read, ResponseSize, admit_response, attach_token, collect_own_rows,
     create_schedule,
 };
-use crate::executor::{Executor, ReadSchedule, ViewCache, ViewOrigin};
+use crate::executor::{Executor, Flow, ReadSchedule, ViewCache, ViewOrigin};
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::node::{answer_read, dispatch};
 use crate::response_memory::CoordinatorCharge;
@@ -295,8 +295,8 @@ impl<R: SearchOperation> Read for ClientSearch<R> {
         self.node.get_executor()
     }
 
-    fn get_collection_name(&self) -> &str {
-        self.request.message.get_collection()
+    fn get_flow(&self, key_hash: u64) -> Flow {
+        Flow::new(key_hash, self.request.message.get_collection())
     }
 
     fn get_schedule(&self) -> ReadSchedule {

@@ -513,6 +513,7 @@ impl Cluster {
         let batch = SearchBatch {
             is_bulk: request.search_count > 16,
             collection: "points",
+            key_hash: 0,
             searches: &vec![search; request.search_count],
             own_rows: &request.own_rows,
             identity: ClusterIdentity::default(),
