@@ -15,9 +15,11 @@ const STEP_BYTES: u64 = 4 << 20;
 /// Removes the file at `path`, which no reader may have open. A mapping or another link keeps its
 /// content. Until the directory is flushed, a power loss can restore a prefix of the file.
 pub fn remove_large_file(path: &Path) -> io::Result<()> {
-    let file = File::options().write(true).open(path);
+    // Opening a special file can block, and none has a length.
+    let is_large = fs::symlink_metadata(path)?.len() > STEP_BYTES;
+    let file = is_large.then(|| File::options().write(true).open(path));
     fs::remove_file(path)?;
-    file.into_iter().for_each(close_removed_file);
+    file.into_iter().flatten().for_each(close_removed_file);
     Ok(())
 }
 
