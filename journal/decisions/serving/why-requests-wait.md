@@ -65,7 +65,7 @@ At 3M rows, single runs answered all of 6,000 searches/s until the tail filled a
 ## What a tester found
 
 An independent tester (a model) found no wrong answer, and two gaps in fairness beside 256 costly searches of one key. Flows used the 64 memory accounts of stored keys, so a key with the same account lost 16 of 17 searches.
-Subqueries carried no key, so on shards every other key lost 8 of 8 exact searches. Flows now use the hash of the key's name, which subqueries carry.
+Subqueries carried no key, so on shards every other key lost 8 of 8 exact searches. Flows now use the hash of the key's name, which subqueries carry. In one run of each of its scripts, no other key then lost a search.
 
 ## What remains
 
