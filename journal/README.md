@@ -203,6 +203,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
+- [Under `dot`, too many searches between clusters have a recall under 0.5](bugs/dot-mixtures-have-low-recall.md)
 - [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
@@ -219,6 +220,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A record whose change keeps its CRC-32 is served](bugs/record-with-colliding-crc-is-served.md)
 - [A refilling replica accepts an update of a row that no peer has intact, which blocks the log](bugs/refilling-node-logs-update-of-lost-row.md)
 - [A repeat in another process reports a refused key for a write that applied](bugs/repeat-in-other-process-reports-not-applied.md)
+- [A rolled-back founder with one peer waits for an entry that never committed](bugs/rolled-back-founder-of-two-waits.md)
 - [An export or backup failed on a link of under 1 MiB in 60 s](bugs/slow-link-fails-export.md)
 - [A new collection blocks the requests of an index node whose disk stalls](bugs/stalled-disk-blocks-index-node.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)

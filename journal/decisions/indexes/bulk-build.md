@@ -93,7 +93,7 @@ At 4M × 768 the index alone took 45 µs a row to build and 53 to load. The proc
 ## What failed
 
 - **Areas in several bands.** Under `dot`, on 300,000 rows in clusters of 25 with varied norms, 0.19% to 0.5% of the searches between clusters had a recall under 0.5. Regional training had at most 0.12%.
-  Retraining sooner still left 0.28% with one seed of three. The cause is unknown, so only a band with 90% of the entries has areas. That share was not measured after a global build.
+  Retraining sooner still left 0.28% with one seed of three. The cause is unknown, so only a band with 90% of the entries has areas. After a global build that share is [as in 0.4.0](../../bugs/dot-mixtures-have-low-recall.md).
 - **We expected 18 µs for retraining a row, and measured 31.** The kernel is near its limit: the projection does 1.7 billion VNNI instructions a second on a shared core. The rest is reading, rotating and encoding.
 - **The first areas retrained each row 1.9 times.** They started whenever one region neared the growth at which regional training begins, and regions vary widely. That limit is now 2.8 times the new size.
 - **A penalty on long lists,** for the secondary entry or in k-means, did not lower the entries of a search: 1.15 to 1.17 times the search time instead of 1.11 on text, and 1.03 instead of 1.05 on topics.

@@ -42,8 +42,8 @@ async fn interrupt_refill_of_founder() -> Cluster {
     cluster
 }
 
-#[tokio::test]
-async fn a_rolled_back_founder_does_not_revive_the_voter_that_it_has_removed() {
+/// Returns a cluster of two voters. Its founder leads, and has a saved directory from its time alone.
+async fn grow_sole_voter() -> Cluster {
     let cluster = Cluster::start_first_alone(2).await;
     let founder = &cluster.nodes[0];
     // The founder has stored that it is the only voter.
@@ -51,10 +51,33 @@ async fn a_rolled_back_founder_does_not_revive_the_voter_that_it_has_removed() {
     let marker_path = founder.config.directory.join("sole-voter");
     wait_until("the marker", || marker_path.exists()).await;
     grow_cluster(&cluster, 1).await;
-    let peer = &cluster.nodes[1];
     while cluster.order_by_leadership().await[0] != 0 {
-        peer.get_log().hand_over_leadership().await;
+        cluster.nodes[1].get_log().hand_over_leadership().await;
     }
+    cluster
+}
+
+/// See `journal/bugs/rolled-back-founder-of-two-waits.md`.
+#[tokio::test]
+#[should_panic(expected = "the founder accepts no write")]
+async fn a_rolled_back_founder_does_not_wait_for_an_uncommitted_entry_after_the_growth() {
+    let cluster = grow_sole_voter().await;
+    let founder = &cluster.nodes[0];
+    // The entry must reach the founder's disk, so the founder must keep leading.
+    cluster.nodes[1].delay_log_delivery(TIMEOUT);
+    assert!(founder.try_upsert("uncommitted").await.is_err());
+    cluster.nodes.iter().for_each(Node::stop);
+    founder.roll_back_directory();
+    cluster.nodes.iter().for_each(Node::start);
+    tokio::time::sleep(4 * OBSERVATION_PERIOD).await;
+    let result = founder.try_upsert("after").await;
+    result.expect("the founder accepts no write");
+}
+
+#[tokio::test]
+async fn a_rolled_back_founder_does_not_revive_the_voter_that_it_has_removed() {
+    let cluster = grow_sole_voter().await;
+    let (founder, peer) = (&cluster.nodes[0], &cluster.nodes[1]);
     // The peer receives neither its removal nor the write.
     peer.delay_log_delivery(TIMEOUT);
     let log = founder.get_log();
