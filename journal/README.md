@@ -162,6 +162,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [What the seams and the fixes after 0.3.0 cost](decisions/system/seam-cost.md)
 - [Tagged fields in stored records](decisions/system/tagged-formats.md)
 - [Where the time goes in release 0.4.0](decisions/system/time-breakdown-0.4.md)
+- [Where the time goes after the bulk build and the fair queue](decisions/system/time-breakdown-bulk-build.md)
 - [Where the time goes](decisions/system/time-breakdown.md)
 - [A rolling upgrade starts from cluster version 3](decisions/system/upgrade-paths.md) (superseded)
 
