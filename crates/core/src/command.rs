@@ -41,6 +41,10 @@ pub struct Command<'a> {
 
 /// The change that a [`Command`] makes to its collection.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every command changes rows, and a box would allocate for each"
+)]
 pub enum Operation<'a> {
     /// Changes rows.
     ChangeRows(RowChanges<'a>),
@@ -89,6 +93,16 @@ impl<'a> Operation<'a> {
     #[inline]
     pub fn from_write(write: Write<'a>) -> Self {
         Self::ChangeRows(write.into())
+    }
+
+    /// Returns the operation that applies only `write`, whose ids are [stored ids](crate::tenant), to a
+    /// collection with `tenant_attribute`.
+    #[inline]
+    pub fn from_tenant_write(tenant_attribute: Option<&'a str>, write: Write<'a>) -> Self {
+        Self::ChangeRows(RowChanges {
+            tenant_attribute,
+            ..write.into()
+        })
     }
 
     /// Returns the operation that creates a collection with `settings`.

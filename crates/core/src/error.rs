@@ -152,6 +152,12 @@ impl Error {
         Self::unavailable("the collection's vector_type changed before the write was applied")
     }
 
+    /// Creates the refusal of a command whose ids were translated for another collection of its name.
+    /// It is not recorded under the `request_id`.
+    pub fn tenant_attribute_changed() -> Self {
+        Self::unavailable("the collection's tenant_attribute changed before the write was applied")
+    }
+
     /// Creates the `NOT_FOUND` error for the collection `name`.
     pub fn collection_not_found(name: &str) -> Self {
         Self::new(

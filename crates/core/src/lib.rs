@@ -11,6 +11,7 @@ pub mod preemption;
 pub mod resolver;
 pub mod retry;
 pub mod tagged;
+pub mod tenant;
 mod timestamp;
 mod token;
 pub mod validation;

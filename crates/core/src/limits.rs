@@ -14,6 +14,12 @@ pub const MAX_INCLUDED_ATTRIBUTES: usize = 1000;
 pub const MAX_ATTRIBUTE_PATH_BYTES: usize = 1024;
 /// Longest row id, in bytes.
 pub const MAX_ID_BYTES: usize = 512;
+/// Longest tenant, in bytes.
+pub const MAX_TENANT_BYTES: usize = 255;
+/// Longest `tenant_attribute`, in bytes.
+pub const MAX_TENANT_ATTRIBUTE_BYTES: usize = 255;
+/// Longest [stored id](crate::tenant), in bytes.
+pub const MAX_STORED_ID_BYTES: usize = MAX_TENANT_BYTES + 1 + MAX_ID_BYTES;
 /// Most collections in a cluster.
 pub const MAX_COLLECTIONS: usize = 10_000;
 /// Most aliases of one collection.

@@ -15,6 +15,7 @@ use crate::limits::{
     MAX_COLLECTION_NAME_BYTES, MAX_COMPONENT_MAGNITUDE, MAX_DIMENSION, MAX_ID_BYTES,
     MAX_TEXT_ATTRIBUTE_NAME_BYTES, MAX_TEXT_ATTRIBUTES, MAX_TIMEOUT_MS, MIN_COSINE_COMPONENT,
 };
+use crate::tenant::{decode_id, validate_tenant};
 use crate::{CollectionSettings, Error, Metric, Result, SessionToken, VectorType};
 
 /// Most characters of a user's text that an error message repeats.
@@ -94,6 +95,17 @@ pub fn validate_id(field: impl Display, id: &str) -> Result<()> {
         1,
         MAX_ID_BYTES,
     )
+}
+
+/// Checks an id in the form in which a collection stores it, which depends on whether it `has_tenants`.
+#[inline]
+pub fn validate_stored_id(field: impl Display, stored_id: &str, has_tenants: bool) -> Result<()> {
+    if !has_tenants {
+        return validate_id(field, stored_id);
+    }
+    let (tenant, id) = decode_id(stored_id).unwrap_or(("", stored_id));
+    validate_tenant(format_args!("the tenant of {field}:"), tenant)?;
+    validate_id(field, id)
 }
 
 /// Checks the properties of a vector that hold in every collection: length and magnitude.

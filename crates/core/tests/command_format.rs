@@ -113,6 +113,7 @@ fn version_4_commands_keep_their_encoding() {
             Operation::DefineCollection(CollectionDefinition {
                 settings: Some(settings),
                 text_attributes: Some(names.clone()),
+                ..CollectionDefinition::default()
             }),
             b"\x0b\x03\x02\x01\x01t",
         ),
@@ -198,10 +199,34 @@ fn the_same_changes_have_a_positional_and_a_tagged_encoding() {
 }
 
 #[test]
+fn commands_with_a_tenant_attribute_require_version_5() {
+    let definition = CollectionDefinition {
+        settings: Some(CollectionSettings::new(3, Metric::L2)),
+        tenant_attribute: Some("t".to_owned()),
+        ..CollectionDefinition::default()
+    };
+    let cases: [(_, &[u8]); _] = [
+        (
+            Operation::DefineCollection(definition),
+            b"\x12\x01\x01\x03\x02\x03\x01\x01t\x00",
+        ),
+        (
+            Operation::from_tenant_write(Some("t"), Write::default()),
+            b"\x13\x01t\0\0",
+        ),
+    ];
+    for (operation, expected) in cases {
+        assert_eq!(operation.get_required_version(), ClusterVersion::V5);
+        assert_encoding(operation, ClusterVersion::V5, expected);
+    }
+}
+
+#[test]
 fn tagged_definitions_and_staged_commands_keep_their_encoding() {
     let definition = CollectionDefinition {
         settings: Some(CollectionSettings::new(3, Metric::L2)),
         text_attributes: Some(vec!["t".to_owned()]),
+        ..CollectionDefinition::default()
     };
     let expected = b"\x12\x01\x01\x03\x02\x02\x01\x01\x01t\x00";
     assert_encoding(

@@ -165,6 +165,7 @@ pub fn measure_sample(
     database.apply_operation(Operation::DefineCollection(CollectionDefinition {
         settings: Some(settings),
         text_attributes: Some(text_attributes),
+        ..CollectionDefinition::default()
     }))?;
     for rows in rows.chunks(BATCH_ROW_COUNT) {
         database.insert_rows(rows)?;

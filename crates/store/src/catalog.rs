@@ -6,6 +6,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use tidegate_core::command::restore::is_staging_name;
 use tidegate_core::tagged::Tagged;
+use tidegate_core::tenant::quote_stored_id;
 use tidegate_core::{CollectionId, CollectionSettings, IndexKind, Timestamp};
 
 use crate::Metadata;
@@ -27,6 +28,22 @@ pub struct Collection {
     pub text_attributes: Vec<String>,
     /// Further names, in order. Each is unique among all names and aliases at one timestamp.
     pub aliases: Vec<String>,
+    /// Fixed at creation. If present, every row has a [stored id](tidegate_core::tenant), and the
+    /// tenant of that id as the string in this top-level attribute.
+    pub tenant_attribute: Option<String>,
+}
+
+impl Collection {
+    /// Returns whether the collection has a `tenant_attribute`.
+    #[inline]
+    pub fn has_tenants(&self) -> bool {
+        self.tenant_attribute.is_some()
+    }
+
+    /// Returns the caller's form of `stored_id`, for an error message.
+    pub fn quote_id(&self, stored_id: &str) -> String {
+        quote_stored_id(stored_id, self.has_tenants())
+    }
 }
 
 tidegate_core::impl_postcard_message!(Collection);
@@ -38,6 +55,8 @@ struct TaggedDefinition {
     text_attributes: Vec<String>,
     #[prost(string, repeated, tag = 2)]
     aliases: Vec<String>,
+    #[prost(string, optional, tag = 3)]
+    tenant_attribute: Option<String>,
 }
 
 /// The encoding in manifests, change streams and checksums. While the tagged fields have their
@@ -61,10 +80,12 @@ impl From<Collection> for StoredCollection {
             index_kind,
             text_attributes,
             aliases,
+            tenant_attribute,
         } = collection;
         let fields = Tagged::from_nonempty(TaggedDefinition {
             text_attributes,
             aliases,
+            tenant_attribute,
         });
         let suffix = match (index_kind, fields) {
             (None, None) => DefinitionSuffix::DefaultIndex,
@@ -82,6 +103,7 @@ impl From<StoredCollection> for Collection {
             TaggedDefinition {
                 text_attributes,
                 aliases,
+                tenant_attribute,
             },
         ) = match suffix {
             DefinitionSuffix::DefaultIndex => (None, TaggedDefinition::default()),
@@ -95,6 +117,7 @@ impl From<StoredCollection> for Collection {
             index_kind,
             text_attributes,
             aliases,
+            tenant_attribute,
         }
     }
 }

@@ -18,18 +18,18 @@ use std::time::Duration;
 
 use tidegate_core::command::{Condition, RowChanges, Upsert, Write};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
-use tidegate_core::validation::{quote, validate_id, validate_range, validate_row_vector};
-use tidegate_core::{ClusterVersion, CollectionSettings, Error, ErrorCode, Result, Timestamp};
+use tidegate_core::validation::{quote, validate_range, validate_row_vector, validate_stored_id};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result, Timestamp};
 use tidegate_filter::{Filter, Scope};
 
 pub(crate) use self::cost::measure_updated_rows;
 pub(crate) use self::preparation::Preparation;
 use self::preparation::find_current;
 use self::update::{compute_attributes, stage_update};
-use crate::exit_on_uninterpretable_entry;
 use crate::filter_matcher::FilterMatcher;
 use crate::pins::PinRegistry;
 use crate::table::{FilterMatches, FilterScan, PREFETCH_GROUP_SIZE, TableWriter, prefetch_rows};
+use crate::{Collection, exit_on_uninterpretable_entry};
 
 /// Replaying a filter on one slot takes about as long as replaying this many bytes of upserts.
 const FILTER_SCAN_BYTES_PER_SLOT: usize = 16;
@@ -146,6 +146,12 @@ impl<'a> WritePlan<'a> {
         get_version: impl FnOnce() -> ClusterVersion,
         preparation: &Preparation,
     ) -> Result<Self> {
+        // An outcome query has version 1 semantics, and its refusal must be recorded.
+        if changes.tenant_attribute != table.collection.tenant_attribute.as_deref()
+            && !changes.has_version_1_semantics
+        {
+            return Err(Error::tenant_attribute_changed());
+        }
         if changes.is_plain() {
             return Self::prepare_write(table, &changes.write, preparation);
         }
@@ -164,7 +170,7 @@ impl<'a> WritePlan<'a> {
     ) -> Result<Self> {
         for (index, upsert) in write.upserts.iter().enumerate() {
             if preparation.upserts.get(index).is_none_or(Option::is_none) {
-                validate_upsert(index, upsert, table.collection.settings)?;
+                validate_upsert(index, upsert, &table.collection)?;
             }
         }
         validate_distinct_ids(iterate_ids(write))?;
@@ -381,9 +387,10 @@ pub(crate) fn iterate_ids<'a>(write: &'a Write<'_>) -> impl Iterator<Item = &'a 
 pub(crate) fn validate_upsert(
     index: usize,
     upsert: &Upsert<'_>,
-    settings: CollectionSettings,
+    collection: &Collection,
 ) -> Result<()> {
-    validate_id(format_args!("upserts[{index}].id"), upsert.id)?;
+    let id_field = format_args!("upserts[{index}].id");
+    validate_stored_id(id_field, upsert.id, collection.has_tenants())?;
     let attribute_bytes = upsert.attributes.len();
     validate_range(
         format_args!("upserts[{index}].attributes size in bytes"),
@@ -391,7 +398,11 @@ pub(crate) fn validate_upsert(
         0,
         MAX_ATTRIBUTES_BYTES,
     )?;
-    validate_row_vector(format_args!("upserts[{index}].vector"), upsert, settings)
+    validate_row_vector(
+        format_args!("upserts[{index}].vector"),
+        upsert,
+        collection.settings,
+    )
 }
 
 #[inline]

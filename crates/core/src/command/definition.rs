@@ -13,11 +13,14 @@ pub struct CollectionDefinition {
     pub settings: Option<CollectionSettings>,
     /// The attributes in the text index.
     pub text_attributes: Option<Vec<String>>,
+    /// The attribute that has each row's [tenant](crate::tenant). It is ignored without `settings`.
+    pub tenant_attribute: Option<String>,
 }
 
 impl_tagged_fields!(CollectionDefinition {
     1 => settings,
     2 => text_attributes,
+    3 => tenant_attribute,
 });
 
 const MAX_VERSION_4_TAG: u8 = 2;

@@ -4,7 +4,7 @@
 //! postcard. A released variant never changes its encoding or its effect. Cluster versions 1 to 4 have
 //! several positional variants for rows and for definitions. Decoding converts them to the
 //! [tagged](super::fields) commands of version 5, and encoding for an earlier version converts back.
-//! Plain changes keep their positional variant at every version, because it is the shortest.
+//! Plain changes have positional variants at every version, because those are the shortest.
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,7 @@ const SET_KEY: u8 = 16;
 // Cluster version 5.
 const TAGGED_ROW_CHANGES: u8 = 17;
 const TAGGED_DEFINITION: u8 = 18;
+const TENANT_WRITE: u8 = 19;
 
 /// Precedes [`RowChanges::scope`] at the end of a positional command or part.
 const SCOPE_TAG: u8 = 1;
@@ -120,6 +121,9 @@ impl<'a> Decoder<'a> {
         let (request_id, collection, variant) = self.read_value()?;
         let operation = match variant {
             WRITE => Operation::from_write(self.read_value::<Write<'_>>()?),
+            TENANT_WRITE => {
+                Operation::from_tenant_write(Some(self.read_value()?), self.read_value()?)
+            }
             _ => self.read_other_operation(variant)?,
         };
         self.check_end()?;
@@ -269,7 +273,10 @@ impl<'a> Command<'a> {
         let is_tagged = || version.max(self.operation.get_required_version()) >= ClusterVersion::V5;
         match &self.operation {
             Operation::ChangeRows(changes) if changes.is_plain() => {
-                self.encode_variant(WRITE, &changes.write)
+                match changes.tenant_attribute {
+                    None => self.encode_variant(WRITE, &changes.write),
+                    Some(name) => self.encode_variant(TENANT_WRITE, (name, &changes.write)),
+                }
             }
             Operation::ChangeRows(changes) if is_tagged() => {
                 self.encode_variant(TAGGED_ROW_CHANGES, TaggedFields(changes))
@@ -354,7 +361,7 @@ impl<'a> Command<'a> {
     /// Returns whether the log representation has [plain](RowChanges::is_plain) changes, without
     /// parsing its rows.
     pub fn is_plain_write(bytes: &[u8]) -> bool {
-        decode_variant(bytes) == Some(WRITE)
+        matches!(decode_variant(bytes), Some(WRITE | TENANT_WRITE))
     }
 
     /// Returns the `collection` of the log representation, without parsing the operation.

@@ -40,6 +40,10 @@ pub struct RowChanges<'a> {
     /// If the [`deleted_count`](super::CommandOutcome::deleted_count) would be greater, the result is
     /// `FAILED_PRECONDITION`.
     pub max_deleted_count: Option<u32>,
+    /// The `tenant_attribute` for which the accepting node has translated the ids and checked the
+    /// attributes. If the collection has another, the result is
+    /// [`tenant_attribute_changed`](crate::Error::tenant_attribute_changed).
+    pub tenant_attribute: Option<&'a str>,
 }
 
 impl_tagged_fields!(RowChanges<'a> {
@@ -54,6 +58,7 @@ impl_tagged_fields!(RowChanges<'a> {
     9 => scope,
     10 => has_version_1_semantics,
     11 => max_deleted_count,
+    12 => tenant_attribute,
 });
 
 /// The fields through this tag add nothing to the effect of `write`.
@@ -61,6 +66,8 @@ const MAX_PLAIN_TAG: u8 = 3;
 /// The encoding of cluster version 1 has the fields through this tag that can have an effect.
 const MAX_VERSION_1_TAG: u8 = 6;
 const MAX_VERSION_4_TAG: u8 = 10;
+/// Plain changes may have this field too.
+const TENANT_ATTRIBUTE_TAG: u8 = 12;
 
 /// Changes to rows with distinct ids.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,7 +103,8 @@ impl RowChanges<'_> {
     /// Returns whether the changes are only those of `write`, so that they read no stored row.
     #[inline]
     pub fn is_plain(&self) -> bool {
-        !has_later_field(self.get_field_mask(), MAX_PLAIN_TAG)
+        let mask = self.get_field_mask() & !(1 << TENANT_ATTRIBUTE_TAG);
+        !has_later_field(mask, MAX_PLAIN_TAG)
     }
 
     /// Returns whether the changes insert a row version.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
 use rustc_hash::FxHashMap;
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_ID_BYTES};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_STORED_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
 use tidegate_store::{Slot, Snapshot};
 
@@ -25,7 +25,7 @@ const LOW_MEMORY_HISTORY_DURATION: Duration = Duration::from_secs(1);
 const SAMPLE_SLOT_COUNT: usize = 1024;
 /// Long attributes are in memory twice, in full and elided.
 const MAX_ROW_BYTES: usize =
-    MAX_ID_BYTES + 2 * MAX_ATTRIBUTES_BYTES + MAX_DIMENSION * size_of::<f32>();
+    MAX_STORED_ID_BYTES + 2 * MAX_ATTRIBUTES_BYTES + MAX_DIMENSION * size_of::<f32>();
 
 /// Works in rounds: each raises the floor, and ends when the rows below it are removed.
 pub(super) struct Reclaimer {

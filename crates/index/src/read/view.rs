@@ -57,6 +57,8 @@ pub struct CollectionInfo<'a> {
     pub index_kind: IndexKind,
     /// The attributes that the text index covers.
     pub text_attributes: &'a [String],
+    /// The attribute that has each row's tenant.
+    pub tenant_attribute: Option<&'a str>,
     /// The other names.
     pub aliases: &'a [String],
     /// The number of rows, as of the newest write.
@@ -475,6 +477,7 @@ fn describe_collection(table: TableView<'_>) -> CollectionInfo<'_> {
         settings: collection.settings,
         index_kind: collection.index_kind.unwrap_or_default(),
         text_attributes: &collection.text_attributes,
+        tenant_attribute: collection.tenant_attribute.as_deref(),
         aliases: &collection.aliases,
         row_count: table.get_row_count(),
     }

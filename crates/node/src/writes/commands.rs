@@ -54,6 +54,7 @@ impl LogWrite for CreateCollectionRequest {
         let operation = Operation::DefineCollection(CollectionDefinition {
             settings: Some(settings),
             text_attributes: Some(self.text_attributes.clone()).filter(|names| !names.is_empty()),
+            tenant_attribute: None,
         });
         encode(request_id, &self.collection, operation)
     }

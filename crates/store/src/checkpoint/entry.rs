@@ -11,7 +11,7 @@
 //! Cluster versions 2 and 3 have no flags.
 
 use tidegate_core::Timestamp;
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_STORED_ID_BYTES};
 
 use super::records::Extent;
 
@@ -95,7 +95,7 @@ impl<'a> Entry<'a> {
         let flags = id_word & (VECTOR_FLAG | ATTRIBUTES_FLAG);
         let mut entry = Self {
             commit_timestamp,
-            id: take_text(bytes, id_word - flags, MAX_ID_BYTES)?,
+            id: take_text(bytes, id_word - flags, MAX_STORED_ID_BYTES)?,
             attributes: take_text(bytes, attribute_bytes, MAX_ATTRIBUTES_BYTES)?,
             content_checksum: if flags == 0 { 0 } else { take_u32(bytes)? },
             vector_reference: None,

@@ -10,7 +10,7 @@
 use std::io;
 use std::path::Path;
 
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_ID_BYTES};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_DIMENSION, MAX_STORED_ID_BYTES};
 use tidegate_core::{CollectionId, Timestamp};
 
 use super::entry::{ENTRY_HEADER_BYTES, Entry};
@@ -120,7 +120,10 @@ impl RowSize {
     pub fn new(size_bytes: usize) -> Self {
         const {
             assert!(
-                4 * ENTRY_HEADER_BYTES + MAX_ID_BYTES + 4 * MAX_DIMENSION + MAX_ATTRIBUTES_BYTES
+                4 * ENTRY_HEADER_BYTES
+                    + MAX_STORED_ID_BYTES
+                    + 4 * MAX_DIMENSION
+                    + MAX_ATTRIBUTES_BYTES
                     < 1 << 17
             )
         };

@@ -43,7 +43,7 @@ const MAX_PROPOSED_TIMESTAMP: Timestamp = Timestamp(3 << 62);
 /// The effect of a command that passed all checks. Tables are named by their key in the slab.
 enum Plan<'a> {
     NoChange,
-    Create(&'a str, CollectionSettings, &'a [String]),
+    Create(&'a str, CollectionSettings, &'a CollectionDefinition),
     SetTextAttributes(usize, &'a [String]),
     Drop(usize),
     SetIndexKind(usize, Option<IndexKind>),
@@ -268,16 +268,15 @@ impl State {
                 Ok(Plan::Write(key, plan))
             }
             Operation::Staged(_) => unreachable!("a staged write commits as ChangeRows"),
-            Operation::DefineCollection(CollectionDefinition {
-                settings,
-                text_attributes,
-            }) => match (settings, text_attributes.as_deref()) {
-                (Some(settings), names) => {
-                    plan_creation(name, *settings, names.unwrap_or_default(), get_existing())
+            Operation::DefineCollection(definition) => {
+                match (definition.settings, &definition.text_attributes) {
+                    (Some(settings), _) => {
+                        plan_creation(name, settings, definition, get_existing())
+                    }
+                    (None, Some(names)) => get_key().map(|key| Plan::SetTextAttributes(key, names)),
+                    (None, None) => get_key().map(|_| Plan::NoChange),
                 }
-                (None, Some(names)) => get_key().map(|key| Plan::SetTextAttributes(key, names)),
-                (None, None) => get_key().map(|_| Plan::NoChange),
-            },
+            }
             Operation::DropCollection => {
                 let consequence = "delete the alias, or the collection by its own name";
                 self.refuse_alias(name, ErrorCode::FailedPrecondition, consequence)?;
@@ -358,13 +357,14 @@ impl State {
                 deleted_count = Some(effects.deleted_count);
                 self.changed_tables.push(key);
             }
-            Plan::Create(name, settings, text_attributes) => self.create_collection(Collection {
+            Plan::Create(name, settings, definition) => self.create_collection(Collection {
                 id: CollectionId(self.timestamp),
                 name: name.to_owned(),
                 settings,
                 index_kind: None,
-                text_attributes: text_attributes.to_vec(),
+                text_attributes: definition.text_attributes.clone().unwrap_or_default(),
                 aliases: Vec::new(),
+                tenant_attribute: definition.tenant_attribute.clone(),
             }),
             Plan::SetTextAttributes(key, names) => self.set_text_attributes(key, names),
             Plan::Drop(key) => self.drop_collection(key),
@@ -577,11 +577,24 @@ fn create_catalog_entry(table: &TableWriter) -> CatalogEntry {
 fn plan_creation<'a>(
     name: &'a str,
     settings: CollectionSettings,
-    text_attributes: &'a [String],
+    definition: &'a CollectionDefinition,
     existing: Option<&Collection>,
 ) -> Result<Plan<'a>> {
     validate_collection_name(name)?;
     validate_range("dimension", settings.dimension, 1, MAX_DIMENSION)?;
+    if let Some(existing) = existing
+        && existing.tenant_attribute != definition.tenant_attribute
+    {
+        let describe = |name: &Option<String>| name.as_deref().map_or("none".to_owned(), quote);
+        let message = format!(
+            "collection {} exists with tenant_attribute {}, not {}",
+            quote(name),
+            describe(&existing.tenant_attribute),
+            describe(&definition.tenant_attribute)
+        );
+        return Err(Error::new(ErrorCode::AlreadyExists, message));
+    }
+    let text_attributes = definition.text_attributes.as_deref().unwrap_or_default();
     if let Some(existing) = existing.filter(|_| !text_attributes.is_empty())
         && BTreeSet::from_iter(&existing.text_attributes) != BTreeSet::from_iter(text_attributes)
     {
@@ -594,7 +607,7 @@ fn plan_creation<'a>(
         return Err(Error::new(ErrorCode::AlreadyExists, message));
     }
     match existing.map(|collection| collection.settings) {
-        None => Ok(Plan::Create(name, settings, text_attributes)),
+        None => Ok(Plan::Create(name, settings, definition)),
         Some(existing) if existing == settings => Ok(Plan::NoChange),
         Some(existing) => {
             let message = format!(

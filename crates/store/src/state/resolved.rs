@@ -1,7 +1,7 @@
 //! The transition function for resolved changes.
 
 use tidegate_core::limits::MAX_DIMENSION;
-use tidegate_core::validation::{quote, validate_id, validate_range};
+use tidegate_core::validation::{quote, validate_range, validate_stored_id};
 use tidegate_core::{CollectionId, Error, Result, Timestamp};
 
 use super::{BatchEffects, MAX_PROPOSED_TIMESTAMP, State};
@@ -82,11 +82,11 @@ impl State {
         match (&change.effect, key) {
             (Effect::Upsert(row), Some(key)) => {
                 let table = &mut self.tables[key];
-                validate_upsert(0, row, table.collection.settings)?;
+                validate_upsert(0, row, &table.collection)?;
                 table.upsert(*row, timestamp);
             }
             (Effect::Delete(id), Some(key)) => {
-                validate_id(format_args!("id"), id)?;
+                validate_stored_id("id", id, self.tables[key].collection.has_tenants())?;
                 self.tables[key].delete(id, timestamp);
             }
             (Effect::Define(collection), Some(key)) => {

@@ -202,7 +202,7 @@ impl Preparation {
         upsert: Upsert<'_>,
         budget: &mut Duration,
     ) {
-        let validation = validate_upsert(self.upserts.len(), &upsert, table.collection.settings);
+        let validation = validate_upsert(self.upserts.len(), &upsert, &table.collection);
         self.upserts
             .push(validation.ok().map(|()| table.stage_row(upsert)));
         *budget = budget.saturating_sub(upsert.estimate_cost());

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use prost::Message;
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_STORED_ID_BYTES};
 use tidegate_proto::{DumpHeader, DumpResponse, DumpedCollection};
 use tidegate_store::file::FileSummary;
 
@@ -19,7 +19,7 @@ const ROW_OVERHEAD_BYTES: u64 = 256;
 pub(super) fn compute_max_backup_bytes(header: &DumpHeader) -> u64 {
     let compute_bytes = |collection: &DumpedCollection| {
         let vector_bytes = collection.dimension as usize * size_of::<f32>();
-        let row_bytes = (MAX_ID_BYTES + vector_bytes + MAX_ATTRIBUTES_BYTES) as u64;
+        let row_bytes = (MAX_STORED_ID_BYTES + vector_bytes + MAX_ATTRIBUTES_BYTES) as u64;
         let sent_count = (collection.row_count).saturating_sub(collection.omitted_row_count);
         2 * sent_count * row_bytes + collection.row_count * ROW_OVERHEAD_BYTES
     };

@@ -6,7 +6,7 @@
 use std::ptr::NonNull;
 use std::{slice, str};
 
-use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_ID_BYTES};
+use tidegate_core::limits::{MAX_ATTRIBUTES_BYTES, MAX_STORED_ID_BYTES};
 
 use super::RowContent;
 use super::allocation::Allocation;
@@ -18,7 +18,7 @@ const ID_LENGTH_BITS: u32 = 12;
 const LONG_FLAG: usize = 1 << 31;
 
 const _: () = assert!(
-    MAX_ID_BYTES < 1 << ID_LENGTH_BITS && MAX_ATTRIBUTES_BYTES < 1 << (31 - ID_LENGTH_BITS)
+    MAX_STORED_ID_BYTES < 1 << ID_LENGTH_BITS && MAX_ATTRIBUTES_BYTES < 1 << (31 - ID_LENGTH_BITS)
 );
 
 /// Block sizes are multiples of this, as those of the allocator are.
@@ -105,7 +105,7 @@ impl TextPool {
     pub fn create(&mut self, row: &RowContent<'_>, files: &mut FileReferences) -> *mut u8 {
         let (id, attributes, is_long) =
             (row.id, row.elided_attributes, row.long_attributes.is_some());
-        assert!(id.len() <= MAX_ID_BYTES && attributes.len() <= MAX_ATTRIBUTES_BYTES);
+        assert!(id.len() <= MAX_STORED_ID_BYTES && attributes.len() <= MAX_ATTRIBUTES_BYTES);
         let lengths = attributes.len() << ID_LENGTH_BITS | id.len();
         let header = [
             (lengths + usize::from(is_long) * LONG_FLAG) as u32,
