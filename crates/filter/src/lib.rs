@@ -32,6 +32,7 @@ mod projection;
 mod scalar;
 mod scope;
 mod tautology;
+mod tenant;
 mod typed_value;
 mod value;
 
@@ -47,6 +48,7 @@ pub use path::AttributeName;
 pub use projection::Projection;
 pub use scalar::{Number, Scalar};
 pub use scope::Scope;
+pub use tenant::normalize_tenant;
 use tidegate_core::limits::MAX_ATTRIBUTES_DEPTH;
 use tidegate_core::{ClusterVersion, Result};
 pub use typed_value::{DateTime, LargeInteger, Time, TypedValue};
