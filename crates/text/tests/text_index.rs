@@ -170,7 +170,7 @@ fn a_merged_segment_counts_no_document_of_the_tail_or_of_a_later_time() {
     }
     while index.compact() {}
     assert!(index.list_segments().len() <= 2);
-    let mut reader = index.open_live_reader(documents[6..8].to_vec(), &[]);
+    let mut reader = index.open_live_reader(None, documents[6..8].to_vec(), &[]);
     reader.restrict_recent_segments(6, |key| key < 8);
     let score = Bm25Query::new(&reader, &terms).score_document(&documents[1].1);
     assert_eq!(score, expected);
@@ -228,12 +228,12 @@ fn live_and_subset_readers_score_like_a_scan_of_their_documents() {
         // The sink of this test cannot reject an expired row, so none has an allowed key.
         let expired_keys =
             (rows.keys().copied().filter(|key| key % 7 != 0)).choose_multiple(random, 50);
-        let old_reader = index.open_live_reader(Vec::new(), &expired_keys);
+        let old_reader = index.open_live_reader(None, Vec::new(), &expired_keys);
         expired_keys.iter().for_each(|key| _ = rows.remove(key));
         let terms = TermSet::new(&format!("w1 w11 w12 {}", generate_text(random, round)));
         // A newer reader moves the cached counts past the checkpoint of `old_reader`.
         index.remove(&expired_keys[..20]);
-        let new_reader = index.open_live_reader(Vec::new(), &expired_keys);
+        let new_reader = index.open_live_reader(None, Vec::new(), &expired_keys);
         for reader in [&new_reader, &old_reader] {
             compare_with_scan(&index, reader, Vec::from_iter(rows.clone()), &terms);
         }
@@ -251,5 +251,77 @@ fn live_and_subset_readers_score_like_a_scan_of_their_documents() {
         index.insert(Segment::build(&batch));
         rows.extend(batch);
         while round >= 2 && index.compact() {}
+    }
+}
+
+#[test]
+fn a_tenant_reader_scores_and_matches_like_a_scan_of_its_documents() {
+    const KEY_COUNT: usize = 30_000;
+    let (mut index, random) = (TextIndex::new(None), &mut StdRng::seed_from_u64(3));
+    let hash_seed = index.get_hash_seed();
+    // The tenant, the text and the document of each key. Tenant 1 is large enough for dense lists.
+    let mut rows = BTreeMap::<u32, (String, String, Arc<Document>)>::new();
+    for (round, change_count) in [25_000, 9_000, 40, 3, 700, 8_000].into_iter().enumerate() {
+        let keys = rand::seq::index::sample(random, KEY_COUNT, change_count);
+        let keys = Vec::from_iter(keys.iter().map(|key| key as u32));
+        index.remove(&Vec::from_iter(
+            keys.iter()
+                .copied()
+                .filter(|key| rows.remove(key).is_some()),
+        ));
+        for keys in keys.chunks(1_000) {
+            for &key in keys {
+                let tenant = (2_000_f32.powf(random.random::<f32>().powi(2)) as u32).to_string();
+                let word_count = random.random_range(0..12);
+                let text = generate_text(random, word_count);
+                let document = Document::new(hash_seed, [&text]).with_tenant(hash_seed, &tenant);
+                rows.insert(key, (tenant, text, Arc::new(document)));
+            }
+            index.insert(Segment::build(&Vec::from_iter(
+                keys.iter().map(|key| (*key, &*rows[key].2)),
+            )));
+        }
+        while round != 1 && index.compact() {}
+        if round == 4 {
+            let saved = Segment::extract(&index.list_segments(), |_| true, || {});
+            let arrays = Vec::from_iter(saved.get_arrays().into_iter().map(<[u8]>::to_vec));
+            index = TextIndex::new(None);
+            index.set_hash_seed(hash_seed);
+            index.insert(Segment::from_arrays(saved.get_keys().to_vec(), arrays).unwrap());
+        }
+        // The sink of this test cannot reject an expired row, so none has an allowed key.
+        let expired_keys =
+            (rows.keys().copied().filter(|key| key % 7 != 0)).choose_multiple(random, 900);
+        let (listed_keys, invisible_keys) = expired_keys.split_at(600);
+        for tenant in [
+            None,
+            Some("1"),
+            Some("2"),
+            Some("9"),
+            Some("150"),
+            Some("absent"),
+        ] {
+            let mut members = Vec::from_iter(
+                rows.iter()
+                    .filter(|(_, row)| tenant.is_none_or(|tenant| row.0 == tenant)),
+            );
+            let terms = TermSet::new(&format!("w1 {}", generate_text(random, round % 2)));
+            let reader = index.open_reader(Vec::new()).select_tenant(tenant);
+            let mut keys = reader.find_matches(&terms);
+            keys.sort_unstable();
+            let matches = members
+                .iter()
+                .filter(|(_, row)| terms.is_contained_in(&row.1));
+            assert_eq!(keys, Vec::from_iter(matches.map(|(key, _)| **key)));
+            assert!(keys.len() <= reader.get_max_match_count(&terms));
+
+            let mut reader = index.open_live_reader(tenant, Vec::new(), listed_keys);
+            reader.restrict_recent_segments(0, |key| !invisible_keys.contains(&key));
+            members.retain(|(key, _)| !expired_keys.contains(key));
+            let members =
+                Vec::from_iter(members.iter().map(|(key, row)| (**key, Arc::clone(&row.2))));
+            let terms = TermSet::new(&format!("w1 w11 {}", generate_text(random, 2 * round)));
+            compare_with_scan(&index, &reader, members, &terms);
+        }
     }
 }

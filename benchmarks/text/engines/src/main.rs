@@ -141,7 +141,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for _ in 0..3 {
             let own_cost = measure_cpu(QUERY_COUNT, || {
                 for query in &queries {
-                    let reader = index.open_live_reader(tail.clone(), &[]);
+                    let reader = index.open_live_reader(None, tail.clone(), &[]);
                     let sink = &mut TopScores([0.0; 10]);
                     Bm25Query::new(&reader, &TermSet::new(query)).search(sink);
                     std::hint::black_box(sink);

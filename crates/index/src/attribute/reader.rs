@@ -1,5 +1,6 @@
 //! Reads the attribute index at one watermark.
 
+use std::borrow::Cow;
 use std::slice;
 use std::sync::Arc;
 
@@ -85,11 +86,15 @@ impl AttributeReader {
     }
 
     pub fn select(&self, filter: &Filter) -> Candidates<'_> {
+        let text = self.text.as_ref();
+        let tenant = text
+            .filter(|_| filter.has_match())
+            .and_then(|text| text.index.structure.find_tenant(Some(filter)));
         Candidates {
             selection: self
                 .snapshot
                 .create_selector()
-                .with_text(self.text.as_ref())
+                .with_text(text, tenant.map(Cow::into_owned))
                 .select(filter.get_expression(), false),
             reader: self,
         }

@@ -47,6 +47,8 @@ pub(super) struct Selector<'a> {
     snapshot: &'a AttributeSnapshot,
     remaining_budget: usize,
     text: Option<&'a TextSource>,
+    /// Only rows of this tenant can pass the whole filter.
+    tenant: Option<String>,
     remaining_shape_budget: usize,
 }
 
@@ -84,12 +86,17 @@ impl<'a> Selector<'a> {
             snapshot,
             remaining_budget: SELECTION_BUDGET,
             text: None,
+            tenant: None,
             remaining_shape_budget: SHAPE_BUDGET,
         }
     }
 
-    pub fn with_text(self, text: Option<&'a TextSource>) -> Self {
-        Self { text, ..self }
+    pub fn with_text(self, text: Option<&'a TextSource>, tenant: Option<String>) -> Self {
+        Self {
+            text,
+            tenant,
+            ..self
+        }
     }
 
     pub fn select(mut self, expression: &Expression, is_negated: bool) -> Selection<'a> {
@@ -201,8 +208,13 @@ impl<'a> Selector<'a> {
             let max_count = candidate_count
                 .min(text.max_cost_rows)
                 .saturating_mul(TEXT_POSTINGS_PER_ROW);
-            text.index
-                .select_slots(text.watermark, name, terms, max_count)
+            text.index.select_slots(
+                text.watermark,
+                name,
+                terms,
+                self.tenant.as_deref(),
+                max_count,
+            )
         });
         slots.map_or(Selection::All, Selection::Slots)
     }

@@ -26,8 +26,8 @@ const MAX_INTERACTIVE_TERMS: usize = 32;
 const POSTINGS_PER_SOUGHT_ROW: usize = 16;
 /// A filter drives the seeks only if it passes less than one in this many rows.
 const MIN_SEEK_ROW_RATIO: usize = 24;
-/// Excluding an expired row from the statistics costs about as much as visiting this many postings.
-const POSTINGS_PER_EXPIRED_ROW: usize = 25;
+/// Testing the visibility of a document costs about as much as visiting this many postings.
+const POSTINGS_PER_TESTED_DOCUMENT: usize = 2;
 /// Testing a row's attributes costs about as much as setting this many bits.
 const BITS_PER_TESTED_ROW: f32 = 200.0;
 /// A search offers about this many rows that pass its filter for each hit.
@@ -89,12 +89,14 @@ impl ReadView {
         let Ok(index) = self.get_text_index() else {
             return false;
         };
-        let reader = index.structure.index.open_reader(Vec::new());
+        let tenant = index.structure.find_tenant(query.filter);
+        let reader = index.structure.open_plain_reader(tenant.as_deref());
+        let (tested_count, _) = index.structure.estimate_expiry_cost(&reader);
         let is_large = |table: TableView<'_>| table.get_slot_count() as usize >= MIN_PARALLEL_COUNT;
         text.terms.len() > MAX_INTERACTIVE_TERMS
-            || query.scope.is_some() && self.get_table().is_ok_and(is_large)
-            || reader.count_postings(&text.terms)
-                + POSTINGS_PER_EXPIRED_ROW * index.structure.expired_rows.get_row_count()
+            || find_subset_filter(query, &index.structure).is_some()
+                && self.get_table().is_ok_and(is_large)
+            || reader.count_postings(&text.terms) + POSTINGS_PER_TESTED_DOCUMENT * tested_count
                 > MAX_INTERACTIVE_POSTINGS
             || query.filter.is_some_and(Filter::has_match)
             || query
@@ -112,12 +114,10 @@ impl ReadView {
         components: &mut ComponentScores,
     ) -> Result<Ranking> {
         let index = self.get_text_index()?;
-        let reader = match query.scope {
-            None => index.open_reader(table)?,
-            // The statistics must reveal nothing about the rows outside of `scope`.
-            Some(scope) => {
-                index.open_subset_reader(table, self.list_matches(scope.get_filter())?)?
-            }
+        let tenant = index.structure.find_tenant(query.filter);
+        let reader = match find_subset_filter(query, &index.structure) {
+            None => index.open_reader(table, tenant.as_deref())?,
+            Some(filter) => index.open_subset_reader(table, self.list_matches(&filter)?)?,
         };
         let vector_part = query.get_vector_part();
         let search = TextSearch {
@@ -154,6 +154,25 @@ impl ReadView {
                 .with_watermark(self.get_watermark())
                 .with_retry_after_ms(1)
             })
+    }
+}
+
+/// Returns the equality that selects the tenant of `filter`, and its other conditions.
+fn split_tenant_equality(
+    filter: Option<&Filter>,
+    index: &ManagedTextIndex,
+) -> Option<(Filter, Filter)> {
+    filter?.split_tenant_equality(index.tenant_attribute.as_deref()?)
+}
+
+/// Returns the rows that the statistics of `query` count, unless they are all rows of its tenant or of
+/// the collection. The statistics must reveal nothing about the rows outside of its scope.
+fn find_subset_filter(query: &SearchQuery<'_>, index: &ManagedTextIndex) -> Option<Filter> {
+    let scope = query.scope?.get_filter();
+    match split_tenant_equality(query.filter, index) {
+        Some((equality, _)) if equality == *scope => None,
+        Some((equality, _)) => Some(scope.intersect(&equality)),
+        None => Some(scope.clone()),
     }
 }
 
@@ -204,19 +223,27 @@ impl TextSearch<'_> {
             read_bytes: 0,
             is_cancelled: false,
         };
-        let reader = hits.filter.and_then(|_| self.view.read_attributes());
-        if let Some((filter, reader)) = hits.filter.zip(reader) {
+        // The postings of a tenant have no rows of the others.
+        let is_selective = |filter: &&Filter| {
+            split_tenant_equality(Some(filter), self.index)
+                .is_none_or(|(_, others)| !others.is_empty())
+        };
+        if let Some(filter) = hits.filter.filter(is_selective)
+            && let Some(reader) = self.view.read_attributes()
+        {
             let candidates = reader.select(filter);
             let (candidate_count, posting_count) =
                 (candidates.get_list_length(), bm25.count_postings());
             let member_count = bm25.count_members();
-            let max_count = member_count.unwrap_or(table.get_row_count() / MIN_SEEK_ROW_RATIO);
+            let max_count = member_count.unwrap_or(bm25.count_documents() / MIN_SEEK_ROW_RATIO);
             if candidate_count < max_count.min(posting_count / POSTINGS_PER_SOUGHT_ROW) {
                 let slots = candidates.to_list();
                 bm25.search_keys(&self.index.index, bytemuck::cast_slice(&slots), &mut hits);
                 return hits.collector.into_sorted_vec();
             }
-            let tested_count = (OFFERED_ROWS_PER_HIT * query.k as f32
+            let reader_fraction =
+                (bm25.count_documents() as f32 / table.get_row_count() as f32).min(1.0);
+            let tested_count = (OFFERED_ROWS_PER_HIT * query.k as f32 * reader_fraction
                 / candidates.estimate_fraction())
             .min(posting_count as f32);
             // The candidates of a scope alone are its members.

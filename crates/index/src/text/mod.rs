@@ -2,6 +2,9 @@
 //!
 //! The strings of all `text_attributes` of a row form one document, whose key is the row's slot. Each
 //! part of the [image](crate::image) is a segment. Its header has the attribute names and the hash seed.
+//!
+//! With a `tenant_attribute`, a document has the tenant of its row's stored id, and a filter that selects
+//! one tenant reads only its documents.
 
 mod tail;
 
@@ -16,8 +19,10 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use tidegate_core::Timestamp;
 use tidegate_core::preemption::{Cancelled, yield_thread};
+use tidegate_core::tenant::decode_id;
 use tidegate_filter::json::JsonText;
 use tidegate_filter::path::find_values;
+use tidegate_filter::{Filter, normalize_tenant};
 use tidegate_scheduler::yield_cpu;
 use tidegate_store::disk::try_background_read;
 use tidegate_store::{Collection, Row, Slot, TableView};
@@ -43,6 +48,7 @@ const DOCUMENTS_PER_EXPIRED_ROW: usize = 16;
 pub(crate) struct ManagedTextIndex {
     pub index: TextIndex,
     pub attribute_names: Vec<String>,
+    pub tenant_attribute: Option<String>,
     /// The rows that have expired and that the segments may still have, in the order of their expiry.
     pub expired_rows: Backlog,
     tail_cache: TailCache,
@@ -56,6 +62,7 @@ impl ManagedTextIndex {
         Self {
             index: TextIndex::new(context.options.max_merge_bytes),
             attribute_names: collection.text_attributes.clone(),
+            tenant_attribute: collection.tenant_attribute.clone(),
             expired_rows: Backlog::new(MIN_EXPIRED_ROW_CAPACITY, Timestamp::ZERO),
             tail_cache: TailCache::default(),
             damaged_slots: RwLock::default(),
@@ -74,13 +81,48 @@ impl ManagedTextIndex {
         Document::new(self.index.get_hash_seed(), strings)
     }
 
+    /// Returns the tenant whose rows alone can pass `filter`.
+    pub fn find_tenant<'a>(&self, filter: Option<&'a Filter>) -> Option<Cow<'a, str>> {
+        filter?.find_tenant(self.tenant_attribute.as_deref()?)
+    }
+
+    /// Returns a reader of the segments' documents, or those of `tenant`, without their statistics.
+    pub fn open_plain_reader(&self, tenant: Option<&str>) -> TextReader {
+        self.index.open_reader(Vec::new()).select_tenant(tenant)
+    }
+
+    /// Returns the cost of excluding the expired rows from the statistics of `reader`, as a number of documents
+    /// whose visibility is tested, and whether testing all of them is the cheaper way.
+    pub fn estimate_expiry_cost(&self, reader: &TextReader) -> (usize, bool) {
+        let lookup_cost = self.expired_rows.get_row_count() * DOCUMENTS_PER_EXPIRED_ROW;
+        let document_count = reader.count_documents();
+        (
+            lookup_cost.min(document_count),
+            lookup_cost > document_count,
+        )
+    }
+
+    fn get_row_tenant<'a>(&self, row: &Row<'a>) -> Option<Cow<'a, str>> {
+        let (tenant, _) = decode_id(self.tenant_attribute.as_ref().and(Some(row.id))?)?;
+        Some(normalize_tenant(tenant))
+    }
+
+    /// Like [`tokenize_row`](Self::tokenize_row), but the document also has the tenant of `row`.
+    fn tokenize_with_tenant(&self, row: &Row<'_>, attributes: &str) -> Document {
+        let document = self.tokenize_row(attributes);
+        match self.get_row_tenant(row) {
+            Some(tenant) => document.with_tenant(self.index.get_hash_seed(), &tenant),
+            None => document,
+        }
+    }
+
     fn create_document(&self, table: TableView<'_>, slot: Slot, row: &Row<'_>) -> Document {
         let attributes = try_background_read(|| row.attributes.read()).unwrap_or_else(|_| {
             table.record_substitution(slot);
             self.damaged_slots.write().insert(slot);
             "{}".into()
         });
-        self.tokenize_row(&attributes)
+        self.tokenize_with_tenant(row, &attributes)
     }
 }
 
@@ -106,7 +148,7 @@ impl TrackedIndex<ManagedTextIndex> {
                 Some(document) => document,
                 None => {
                     let attributes = row.attributes.read();
-                    let document = Arc::new(self.structure.tokenize_row(&attributes));
+                    let document = Arc::new(self.structure.tokenize_with_tenant(row, &attributes));
                     // A read from a file gives zeros if this request is about to be discarded.
                     if matches!(attributes, Cow::Borrowed(_)) {
                         tail_cache.insert_document(
@@ -124,24 +166,36 @@ impl TrackedIndex<ManagedTextIndex> {
         Ok(tail)
     }
 
-    /// Returns a reader that has every visible row of `table`, which the index must cover. Its
-    /// statistics count each of them once, and no other row.
-    pub fn open_reader(&self, table: TableView<'_>) -> Result<TextReader, Cancelled> {
+    /// Returns a reader that has every visible row of `table`, which the index must cover, or only those
+    /// of `tenant`. Its statistics count each of them once, and no other row.
+    pub fn open_reader(
+        &self,
+        table: TableView<'_>,
+        tenant: Option<&str>,
+    ) -> Result<TextReader, Cancelled> {
+        let structure = &self.structure;
         let mut slots = self.list_tail_slots(table.get_timestamp());
         slots.retain(|&slot| table.is_visible(slot));
-        let rows = Vec::from_iter(table.read_rows(slots.into_iter()));
+        let mut rows = Vec::from_iter(table.read_rows(slots.into_iter()));
+        if tenant.is_some() {
+            rows.retain(|(_, row)| structure.get_row_tenant(row).as_deref() == tenant);
+        }
         let tail = self.tokenize_tail(&rows)?;
         // The indexer runs meanwhile, so the segments can have rows of the tail, and later ones.
         let mut min_timestamp = (rows.iter().map(|(_, row)| row.commit_timestamp))
             .fold(table.get_timestamp().next(), Timestamp::min);
-        // A row leaves this queue only after its removal, so the queue must be copied first.
-        let mut expired_slots = self.structure.expired_rows.copy_tail(table.get_timestamp());
-        if expired_slots.len() * DOCUMENTS_PER_EXPIRED_ROW > table.get_row_count() {
-            (expired_slots, min_timestamp) = (Vec::new(), Timestamp::ZERO);
+        let (_, tests_all_documents) =
+            structure.estimate_expiry_cost(&structure.open_plain_reader(tenant));
+        let mut expired_slots = Vec::new();
+        if tests_all_documents {
+            min_timestamp = Timestamp::ZERO;
+        } else {
+            // A row leaves this queue only after its removal, so the queue must be copied first.
+            expired_slots = structure.expired_rows.copy_tail(table.get_timestamp());
+            expired_slots.retain(|&slot| !table.is_visible(slot));
         }
-        expired_slots.retain(|&slot| !table.is_visible(slot));
         let expired_keys = bytemuck::cast_slice(&expired_slots);
-        let mut reader = self.structure.index.open_live_reader(tail, expired_keys);
+        let mut reader = structure.index.open_live_reader(tenant, tail, expired_keys);
         reader.restrict_recent_segments(min_timestamp.0, |key| table.is_visible(Slot(key)));
         Ok(reader)
     }
@@ -159,13 +213,14 @@ impl TrackedIndex<ManagedTextIndex> {
         Ok((self.structure.index).open_subset_reader(tail, bytemuck::cast_slice(&slots)))
     }
 
-    /// Returns a superset of the rows at `watermark` whose attribute `name` has all `terms`, or
+    /// Returns a superset of the rows of `tenant` at `watermark` whose attribute `name` has all `terms`, or
     /// `None` if the index cannot tell, or would have to test over `max_count` rows.
     pub fn select_slots(
         &self,
         watermark: Timestamp,
         name: &str,
         terms: &TermSet,
+        tenant: Option<&str>,
         max_count: usize,
     ) -> Option<Vec<Slot>> {
         let floor = self.backlog.get_floor();
@@ -178,7 +233,7 @@ impl TrackedIndex<ManagedTextIndex> {
             return None;
         }
         let mut slots = self.list_tail_slots(watermark);
-        let reader = self.structure.index.open_reader(Vec::new());
+        let reader = self.structure.open_plain_reader(tenant);
         (reader.get_max_match_count(terms) <= max_count).then(|| {
             slots.extend_from_slice(Slot::from_numbers(&reader.find_matches(terms)));
             slots
@@ -248,7 +303,7 @@ impl DerivedIndex for ManagedTextIndex {
         let new = Segment::extract(&[Arc::new(old)], |key| Slot(key) != Slot::NONE, yield_cpu);
         Some(Part {
             slots: Slot::from_numbers(new.get_keys()).to_vec(),
-            arrays: new.get_arrays().map(<[u8]>::to_vec).into(),
+            arrays: Vec::from_iter(new.get_arrays().into_iter().map(<[u8]>::to_vec)),
         })
     }
 

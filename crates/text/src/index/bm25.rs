@@ -15,9 +15,10 @@
 //! [`open_live_reader`](super::TextIndex::open_live_reader).
 
 use super::document::hash_term;
-use super::max_score::{CodeCursors, SegmentSearch, WindowScores};
+use super::max_score::{CodeCursors, Ordinals, SegmentSearch, WindowScores};
 use super::postings::Cursor;
 use super::removals::Totals;
+use super::subset::DocumentSubset;
 use super::{Document, Segment, TextIndex, TextReader};
 use crate::TermSet;
 use crate::hybrid::{RARE_CODE_BOOST, is_rare_code};
@@ -139,12 +140,12 @@ impl<'a> Bm25Query<'a> {
         let (mut totals, mut posting_count, mut tail_matches) = (Totals::default(), 0, Vec::new());
         for (segment_index, segment) in reader.segments.iter().enumerate() {
             let subset = reader.subsets.get(segment_index);
-            totals.add(subset.map_or(segment.totals, |subset| subset.totals));
+            totals.add(subset.map_or(segment.totals, DocumentSubset::get_totals));
             for term in &mut query_terms {
                 if let Some(list) = segment.find_list(term.hash) {
                     let length = list.postings.len();
                     term.match_count += subset.map_or(length, |subset| subset.count_matches(list));
-                    posting_count += length;
+                    posting_count += reader.estimate_list_length(segment_index, list.postings);
                 }
             }
         }
@@ -209,9 +210,14 @@ impl<'a> Bm25Query<'a> {
         score * (K1 + 1.0) / total_weight
     }
 
-    /// Returns the number of postings of the terms, which bounds the cost of a search.
+    /// Estimates the number of postings of the terms, which bounds the cost of a search.
     pub fn count_postings(&self) -> usize {
         self.posting_count + self.tail_matches.len()
+    }
+
+    /// See [`TextReader::count_documents`].
+    pub fn count_documents(&self) -> usize {
+        self.reader.count_documents()
     }
 
     /// Returns the number of documents in the segments, if the reader is that of a
@@ -244,7 +250,11 @@ impl<'a> Bm25Query<'a> {
         let mut window = WindowScores::default();
         for (index, segment) in self.reader.segments.iter().enumerate() {
             let members = (self.reader.subsets.get(index)).and_then(|subset| subset.get_members());
-            self.search_segment(segment, members, &mut window, sink);
+            let ordinals = members.map_or(
+                Ordinals::Range(self.reader.get_range(index)),
+                Ordinals::Members,
+            );
+            self.search_segment(segment, ordinals, &mut window, sink);
         }
         self.search_tail(sink);
     }
@@ -254,7 +264,7 @@ impl<'a> Bm25Query<'a> {
     pub fn search_keys(&self, index: &TextIndex, keys: &[u32], sink: &mut impl HitSink) {
         let mut window = WindowScores::default();
         for (segment, ordinals) in index.locate_keys(keys) {
-            self.search_segment(&segment, Some(&ordinals), &mut window, sink);
+            self.search_segment(&segment, Ordinals::Members(&ordinals), &mut window, sink);
         }
         self.search_tail(sink);
     }
@@ -262,7 +272,7 @@ impl<'a> Bm25Query<'a> {
     fn search_segment(
         &self,
         segment: &Segment,
-        members: Option<&[u32]>,
+        ordinals: Ordinals<'_>,
         window: &mut WindowScores,
         sink: &mut impl HitSink,
     ) {
@@ -286,7 +296,7 @@ impl<'a> Bm25Query<'a> {
                 .compute_max_ratio(segment.get_impact_function()),
             unit_score: self.unit_score,
         };
-        search.run(&Vec::from_iter(terms), codes, members, window, sink);
+        search.run(&Vec::from_iter(terms), codes, ordinals, window, sink);
     }
 
     fn search_tail(&self, sink: &mut impl HitSink) {

@@ -12,6 +12,16 @@ pub(super) fn has_bit(words: &[u64], ordinal: u32) -> bool {
     word.is_some_and(|word| word >> (ordinal % 64) & 1 != 0)
 }
 
+/// Returns the index of each of the set `bits`, plus `start`.
+#[inline]
+pub(super) fn iter_bits(start: u32, mut bits: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let index = (bits != 0).then(|| start + bits.trailing_zeros());
+        bits &= bits.wrapping_sub(1);
+        index
+    })
+}
+
 pub(super) struct DenseList {
     pub words: Vec<u64>,
     /// The number of postings before each group of [`WORDS_PER_RANK`] words.

@@ -2,6 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::tenants::hash_tenant;
 use crate::NormalizedText;
 
 /// Returns what stands for `term` in the index. Among a billion distinct terms, a query term
@@ -20,6 +21,8 @@ pub struct Document {
     pub(super) frequencies: Vec<u8>,
     /// The number of words, saturating.
     pub(super) length: u16,
+    /// By default [`NO_TENANT`](super::tenants::NO_TENANT).
+    pub(super) tenant_hash: u64,
     /// Has the bit of the first byte of each hash, so that most lookups need not read `hashes`.
     signature: [u64; 4],
 }
@@ -46,6 +49,14 @@ impl Document {
         }
         document.hashes.dedup();
         document
+    }
+
+    /// Assigns the document to `tenant`, for the index with `hash_seed`.
+    pub fn with_tenant(self, hash_seed: u64, tenant: &str) -> Self {
+        Self {
+            tenant_hash: hash_tenant(hash_seed, tenant),
+            ..self
+        }
     }
 
     #[inline]

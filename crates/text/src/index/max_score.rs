@@ -6,12 +6,14 @@
 //! exceed the threshold.
 //!
 //! A search can be limited to a list of *members*. Its windows are then runs of that list, and the cursors
-//! skip the postings between its ordinals.
+//! skip the postings between its ordinals. A search for one tenant visits only the windows of its range.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use super::Segment;
 use super::bm25::{HitSink, TermScorer};
+use super::dense_list::iter_bits;
 use super::postings::{Cursor, END_ORDINAL};
 use super::term_list::TermList;
 
@@ -81,6 +83,24 @@ impl CodeCursors<'_> {
     }
 }
 
+/// The documents of a segment that a search visits.
+pub(super) enum Ordinals<'a> {
+    Range(Range<u32>),
+    /// Ascending.
+    Members(&'a [u32]),
+}
+
+impl Ordinals<'_> {
+    /// Returns the number of ordinals from the first to the last.
+    fn get_span_length(&self) -> usize {
+        match self {
+            Self::Range(range) => range.len(),
+            Self::Members([first, .., last]) => (last - first) as usize + 1,
+            Self::Members(members) => members.len(),
+        }
+    }
+}
+
 pub(super) struct SegmentSearch<'a> {
     pub segment: &'a Segment,
     /// Converts the segment's impact bounds to the mean length of the query.
@@ -89,12 +109,11 @@ pub(super) struct SegmentSearch<'a> {
 }
 
 impl<'a> SegmentSearch<'a> {
-    /// Searches `members`, which must ascend, or else all documents.
     pub fn run(
         &self,
         lists: &[(TermScorer, TermList<'a>)],
         codes: impl Iterator<Item = CodeCursors<'a>>,
-        mut members: Option<&[u32]>,
+        mut remaining: Ordinals<'_>,
         window: &mut WindowScores,
         sink: &mut impl HitSink,
     ) {
@@ -114,55 +133,61 @@ impl<'a> SegmentSearch<'a> {
         // The first terms save the most postings for their share of the threshold.
         let get_cost = |term: &TermState| term.segment_bound as f32 / term.posting_count as f32;
         terms.sort_unstable_by(|left, right| get_cost(left).total_cmp(&get_cost(right)));
-        let mut cursors =
-            Vec::from_iter(lists.iter().map(|(_, list)| {
-                Cursor::new(list.postings).with_dense_list(list.load_dense_list())
-            }));
+        let span_length = remaining.get_span_length();
+        let mut cursors = Vec::from_iter(lists.iter().map(|(_, list)| {
+            Cursor::new(list.postings).with_dense_list(list.load_dense_list_for(span_length))
+        }));
         let mut codes = Vec::from_iter(codes);
-        let (mut end, mut window_length) = (0, MIN_WINDOW_LENGTH);
+        let mut window_length = MIN_WINDOW_LENGTH;
         loop {
             let threshold = self.get_threshold(sink);
             let optional_bound;
-            if let Some(members) = &mut members {
-                optional_bound = window.divide_terms(terms.iter().copied(), threshold);
-                if members.is_empty() || window.essential_terms.is_empty() {
-                    return;
-                }
-                let ordinals;
-                (ordinals, *members) = members.split_at(members.len().min(window_length as usize));
-                self.list_member_candidates(
-                    &mut cursors,
-                    ordinals,
-                    threshold - optional_bound,
-                    window,
-                );
-            } else {
-                let (mut start, mut budget) = (END_ORDINAL, threshold);
-                for term in &terms {
-                    match budget.checked_sub(term.segment_bound) {
-                        Some(rest) => budget = rest,
-                        None => start = start.min(cursors[term.cursor_index].seek(end)),
+            match &mut remaining {
+                Ordinals::Members(members) => {
+                    optional_bound = window.divide_terms(terms.iter().copied(), threshold);
+                    if members.is_empty() || window.essential_terms.is_empty() {
+                        return;
                     }
+                    let ordinals;
+                    (ordinals, *members) =
+                        members.split_at(members.len().min(window_length as usize));
+                    self.list_member_candidates(
+                        &mut cursors,
+                        ordinals,
+                        threshold - optional_bound,
+                        window,
+                    );
                 }
-                if start == END_ORDINAL {
-                    return;
+                Ordinals::Range(Range { start, end }) if start == end => return,
+                Ordinals::Range(range) => {
+                    let (mut start, mut budget) = (END_ORDINAL, threshold);
+                    for term in &terms {
+                        match budget.checked_sub(term.segment_bound) {
+                            Some(rest) => budget = rest,
+                            None => start = start.min(cursors[term.cursor_index].seek(range.start)),
+                        }
+                    }
+                    if start >= range.end {
+                        return;
+                    }
+                    let end = range.end.min(start + window_length);
+                    range.start = end;
+                    let window_terms = terms.iter().filter_map(|&term| {
+                        let max_impact = cursors[term.cursor_index].find_max_impact(start, end);
+                        let window_bound = self.compute_bound(term.scorer, max_impact);
+                        (max_impact > 0.0).then_some(TermState {
+                            window_bound,
+                            ..term
+                        })
+                    });
+                    optional_bound = window.divide_terms(window_terms, threshold);
+                    self.list_candidates(
+                        &mut cursors,
+                        (start, end),
+                        threshold - optional_bound,
+                        window,
+                    );
                 }
-                end = start + window_length;
-                let window_terms = terms.iter().filter_map(|&term| {
-                    let max_impact = cursors[term.cursor_index].find_max_impact(start, end);
-                    let window_bound = self.compute_bound(term.scorer, max_impact);
-                    (max_impact > 0.0).then_some(TermState {
-                        window_bound,
-                        ..term
-                    })
-                });
-                optional_bound = window.divide_terms(window_terms, threshold);
-                self.list_candidates(
-                    &mut cursors,
-                    (start, end),
-                    threshold - optional_bound,
-                    window,
-                );
             }
             window_length = (2 * window_length).min(MAX_WINDOW_LENGTH as u32);
 
@@ -239,11 +264,9 @@ impl<'a> SegmentSearch<'a> {
                         bitmap[offset / 64] |= 1 << (offset % 64);
                     });
                 }
-                for (word_index, mut bits) in (0..).zip(bitmap) {
-                    while bits != 0 {
-                        let offset = word_index * 64 + bits.trailing_zeros();
+                for (word_index, bits) in (0..).zip(bitmap) {
+                    for offset in iter_bits(word_index * 64, bits) {
                         add_candidate(start + offset, std::mem::take(&mut sums[offset as usize]));
-                        bits &= bits - 1;
                     }
                 }
             }

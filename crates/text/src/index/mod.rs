@@ -5,17 +5,20 @@
 //! of its documents are removed. Readers hold a lock only while they are opened.
 //!
 //! The caller names each document by a small integer, its *key*, which it may reuse after a removal.
-//! Within a segment, documents have consecutive *ordinals*.
+//! Within a segment, documents have consecutive *ordinals*, and those of one [tenant](tenants) are adjacent.
 
 mod bm25;
 mod dense_list;
 mod document;
 mod locations;
 mod max_score;
+mod posting_sorter;
 mod postings;
 mod reader;
 mod removals;
 mod segment;
+mod subset;
+mod tenants;
 mod term_list;
 
 use std::cmp::Reverse;
@@ -29,9 +32,10 @@ use parking_lot::RwLock;
 pub use self::bm25::{Bm25Query, HitSink};
 pub use self::document::Document;
 use self::locations::{LocatedKeys, Locations};
-use self::reader::DocumentSubset;
 pub use self::reader::TextReader;
 pub use self::segment::Segment;
+use self::subset::DocumentSubset;
+use self::tenants::RangeMembers;
 
 /// A segment is merged with the smaller ones once they hold this many times its documents.
 const MERGE_RATIO: usize = 4;
@@ -127,26 +131,35 @@ impl TextIndex {
             hash_seed: self.get_hash_seed(),
             tail,
             subsets: Vec::new(),
+            tenant_ranges: Vec::new(),
         }
     }
 
-    /// Like [`open_reader`](Self::open_reader), but the statistics count neither the removed
-    /// documents nor those with `expired_keys`, which need not be in the index.
+    /// Like [`open_reader`](Self::open_reader) with [`TextReader::select_tenant`], but the statistics count
+    /// only the reader's documents, and neither the removed ones nor those with `expired_keys`, which need
+    /// not be in the index.
     pub fn open_live_reader(
         &self,
+        tenant: Option<&str>,
         tail: Vec<(u32, Arc<Document>)>,
         expired_keys: &[u32],
     ) -> TextReader {
         let (locations, mut located_keys) = (self.locations.read(), LocatedKeys::default());
-        let mut reader = self.open_reader(tail);
+        let reader = self.open_reader(tail);
         locations.copy_entries(expired_keys, &mut located_keys);
         drop(locations);
+        let mut reader = reader.select_tenant(tenant);
         // The subsets may include later removals. Those documents have expired, so they do not count anyway.
         let expired_ordinals = located_keys.list_ordinals(&reader.segments, true);
-        let segments = reader.segments.iter().zip(expired_ordinals);
-        reader.subsets = Vec::from_iter(
-            segments.map(|(segment, ordinals)| DocumentSubset::from_exclusions(segment, ordinals)),
-        );
+        let segments = reader.segments.iter().zip(expired_ordinals).enumerate();
+        reader.subsets = Vec::from_iter(segments.map(|(index, (segment, ordinals))| {
+            let Some(range) = reader.tenant_ranges.get(index) else {
+                return DocumentSubset::from_exclusions(segment, ordinals);
+            };
+            let mut members = RangeMembers::new(segment, range.clone());
+            members.exclude_documents(segment, &ordinals);
+            DocumentSubset::Range(members)
+        }));
         reader
     }
 

@@ -2,6 +2,8 @@
 //!
 //! A list consists of bit-packed blocks of 128 postings, and a remainder of plain ones.
 
+use std::ops::Range;
+
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::{Pod, Zeroable};
 use tidegate_kernels::{prefetch, prefetch_address};
@@ -23,7 +25,7 @@ fn count_leading<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> usize {
 }
 
 /// An ordinal of 24 bits, followed by the term's frequency in that document.
-#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub(super) struct Posting(u32);
 
@@ -103,6 +105,14 @@ impl PostingList<'_> {
         self.blocks.len() * BLOCK_LENGTH + self.remainder.len()
     }
 
+    /// Returns an upper bound of the number of postings in `range`, without decoding.
+    pub fn bound_length(self, range: Range<u32>) -> usize {
+        let [start, end] = [range.start, range.end].map(|ordinal| {
+            BLOCK_LENGTH * (self.blocks).partition_point(|block| block.last_ordinal < ordinal)
+        });
+        (self.len().min(end + BLOCK_LENGTH) - start).min(range.len())
+    }
+
     /// Starts loading the [`Block`] of the posting at `position`.
     #[inline]
     pub fn prefetch_block(self, position: usize) {
@@ -134,11 +144,8 @@ impl PostingList<'_> {
 
     /// Passes the ordinals of each block to `visit`.
     #[inline]
-    pub fn visit_ordinals(self, mut visit: impl FnMut(&[u32])) {
-        let mut cursor = Cursor::new(self);
-        while cursor.decode_next_block() {
-            visit(&cursor.ordinals[..cursor.length]);
-        }
+    pub fn visit_ordinals(self, visit: impl FnMut(&[u32])) {
+        Cursor::new(self).visit_ordinals(0..END_ORDINAL, visit);
     }
 }
 
@@ -285,6 +292,19 @@ impl<'a> Cursor<'a> {
         if let Some((bytes, bit_count)) = self.packed_frequencies.take() {
             self.packer
                 .decompress(bytes, &mut self.frequencies, bit_count);
+        }
+    }
+
+    /// Passes the ordinals in `range` to `visit`, block by block.
+    #[inline]
+    pub fn visit_ordinals(&mut self, mut range: Range<u32>, mut visit: impl FnMut(&[u32])) {
+        while !range.is_empty() && self.seek(range.start) < range.end {
+            let ordinals = &self.ordinals[self.position..self.length];
+            range.start = self.ordinals[self.length - 1] + 1;
+            visit(match range.start <= range.end {
+                true => ordinals,
+                false => &ordinals[..ordinals.partition_point(|&ordinal| ordinal < range.end)],
+            });
         }
     }
 

@@ -1,11 +1,12 @@
 //! Reads one state of the index.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::document::hash_term;
 use super::postings::{Cursor, PostingList};
-use super::removals::{Checkpoint, Totals};
-use super::term_list::TermList;
+use super::subset::DocumentSubset;
+use super::tenants::hash_tenant;
 use super::{Document, Segment};
 use crate::TermSet;
 
@@ -16,64 +17,52 @@ pub struct TextReader {
     pub(super) tail: Vec<(u32, Arc<Document>)>,
     /// By segment, or empty if all documents count toward the statistics.
     pub(super) subsets: Vec<DocumentSubset>,
-}
-
-/// The documents of a segment that count toward the statistics.
-pub(super) struct DocumentSubset {
-    /// If present, the subset has the documents that are neither in it nor in `ordinals`. Otherwise it
-    /// has those in `ordinals`.
-    checkpoint: Option<Arc<Checkpoint>>,
-    /// Ascending, and not in `checkpoint`.
-    ordinals: Vec<u32>,
-    pub totals: Totals,
-}
-
-impl DocumentSubset {
-    pub fn from_members(segment: &Segment, ordinals: Vec<u32>) -> Self {
-        Self {
-            checkpoint: None,
-            totals: segment.compute_totals(&ordinals),
-            ordinals,
-        }
-    }
-
-    /// Returns the documents that are neither removed nor among `excluded_ordinals`.
-    pub fn from_exclusions(segment: &Segment, excluded_ordinals: Vec<u32>) -> Self {
-        let (checkpoint, removed_totals, mut ordinals) = segment.removals.read_checkpoint();
-        ordinals.extend(
-            (excluded_ordinals.into_iter()).filter(|&ordinal| !checkpoint.contains(ordinal)),
-        );
-        ordinals.sort_unstable();
-        ordinals.dedup();
-        let mut totals = segment.totals;
-        totals.subtract(removed_totals);
-        totals.subtract(segment.compute_totals(&ordinals));
-        Self {
-            checkpoint: Some(checkpoint),
-            ordinals,
-            totals,
-        }
-    }
-
-    /// Returns the documents, if the subset lists them.
-    pub fn get_members(&self) -> Option<&[u32]> {
-        self.checkpoint.is_none().then_some(&self.ordinals)
-    }
-
-    /// Returns how many documents of `list` the subset has.
-    pub fn count_matches(&self, list: TermList<'_>) -> usize {
-        let listed_count = list.count_members(&self.ordinals);
-        match &self.checkpoint {
-            Some(checkpoint) => list.postings.len() - list.count_removed(checkpoint) - listed_count,
-            None => listed_count,
-        }
-    }
+    /// The documents of one tenant in each segment, or empty if the reader has those of all.
+    pub(super) tenant_ranges: Vec<Range<u32>>,
 }
 
 impl TextReader {
+    /// With a `tenant`, omits the documents of the others from the segments. The reader must come from
+    /// [`open_reader`](super::TextIndex::open_reader), and only that of
+    /// [`open_live_reader`](super::TextIndex::open_live_reader) has the tenant's statistics.
+    pub fn select_tenant(self, tenant: Option<&str>) -> Self {
+        assert!(self.subsets.is_empty(), "the subsets follow the segments");
+        let Some(hash) = tenant.map(|tenant| hash_tenant(self.hash_seed, tenant)) else {
+            return self;
+        };
+        let find_range = |segment: &Arc<Segment>| {
+            let range = segment.find_tenant_range(hash)?;
+            Some((Arc::clone(segment), range))
+        };
+        let (segments, tenant_ranges) = self.segments.iter().filter_map(find_range).unzip();
+        Self {
+            segments: Arc::new(segments),
+            tenant_ranges,
+            ..self
+        }
+    }
+
+    /// Returns the documents that the reader has in the segment at `index`, removed ones included.
+    pub(super) fn get_range(&self, index: usize) -> Range<u32> {
+        let whole_range = || 0..self.segments[index].get_document_count() as u32;
+        (self.tenant_ranges.get(index).cloned()).unwrap_or_else(whole_range)
+    }
+
+    /// Returns the number of the reader's documents in the segments, removed ones included.
+    pub fn count_documents(&self) -> usize {
+        let ranges = (0..self.segments.len()).map(|index| self.get_range(index));
+        ranges.map(|range| range.len()).sum()
+    }
+
+    /// Returns how many of the `postings` of the segment at `index` the reader has, if they are spread evenly.
+    pub(super) fn estimate_list_length(&self, index: usize, postings: PostingList<'_>) -> usize {
+        (postings.len() * self.get_range(index).len())
+            .div_ceil(self.segments[index].get_document_count())
+    }
+
     /// For a [live reader](super::TextIndex::open_live_reader). In each segment that has a document from `min_timestamp` or later, makes the statistics count
-    /// only the documents that pass `is_visible` and are not in the tail. This visits every document
-    /// of those segments.
+    /// only the documents that pass `is_visible` and are not in the tail. This visits each of the reader's
+    /// documents in those segments.
     pub fn restrict_recent_segments(
         &mut self,
         min_timestamp: u64,
@@ -88,24 +77,23 @@ impl TextReader {
         let is_included = |key| is_visible(key) && tail_keys.binary_search(&key).is_err();
         for (segment, subset) in self.segments.iter().zip(&mut self.subsets) {
             if is_recent(segment) {
-                let is_excluded = |&ordinal: &u32| {
-                    segment
-                        .get_live_key(ordinal)
-                        .is_some_and(|key| !is_included(key))
-                };
-                let mut ordinals = std::mem::take(&mut subset.ordinals);
-                ordinals.extend((0..segment.get_document_count() as u32).filter(is_excluded));
-                *subset = DocumentSubset::from_exclusions(segment, ordinals);
+                subset.retain_keys(segment, is_included);
             }
         }
     }
 
-    /// Returns the number of postings of `terms` in the segments, which bounds the cost of a search.
+    /// Estimates the number of postings of `terms` in the segments, which bounds the cost of a search.
     pub fn count_postings(&self, terms: &TermSet) -> usize {
         let hashes = hash_terms(self.hash_seed, terms);
-        let lists = (self.segments.iter())
-            .flat_map(|segment| hashes.iter().filter_map(|&hash| segment.find_list(hash)));
-        lists.map(|list| list.postings.len()).sum()
+        let lengths = self
+            .segments
+            .iter()
+            .enumerate()
+            .flat_map(|(index, segment)| {
+                let lists = hashes.iter().filter_map(|&hash| segment.find_list(hash));
+                lists.map(move |list| self.estimate_list_length(index, list.postings))
+            });
+        lengths.sum()
     }
 
     /// Returns an upper bound of the length of [`find_matches`](Self::find_matches), without
@@ -113,7 +101,9 @@ impl TextReader {
     pub fn get_max_match_count(&self, terms: &TermSet) -> usize {
         let hashes = hash_terms(self.hash_seed, terms);
         let lists = self.iter_lists(&hashes);
-        let indexed_count: usize = lists.map(|(_, lists)| lists[0].len()).sum();
+        let indexed_count: usize = lists
+            .map(|(index, lists)| lists[0].bound_length(self.get_range(index)))
+            .sum();
         indexed_count + self.iter_tail_matches(&hashes).count()
     }
 
@@ -122,9 +112,10 @@ impl TextReader {
     pub fn find_matches(&self, terms: &TermSet) -> Vec<u32> {
         let hashes = hash_terms(self.hash_seed, terms);
         let mut keys = Vec::from_iter(self.iter_tail_matches(&hashes));
-        for (segment, lists) in self.iter_lists(&hashes) {
-            let mut ordinals = Vec::with_capacity(lists[0].len());
-            lists[0].visit_ordinals(|block| ordinals.extend_from_slice(block));
+        for (index, lists) in self.iter_lists(&hashes) {
+            let (segment, range) = (&self.segments[index], self.get_range(index));
+            let mut ordinals = Vec::with_capacity(lists[0].len().min(range.len()));
+            Cursor::new(lists[0]).visit_ordinals(range, |block| ordinals.extend_from_slice(block));
             for &list in &lists[1..] {
                 let mut cursor = Cursor::new(list);
                 ordinals.retain(|&ordinal| cursor.seek(ordinal) == ordinal);
@@ -142,16 +133,19 @@ impl TextReader {
         })
     }
 
-    /// Returns each segment that has all `hashes`, with their lists, shortest first.
-    fn iter_lists(&self, hashes: &[u64]) -> impl Iterator<Item = (&Segment, Vec<PostingList<'_>>)> {
-        self.segments.iter().filter_map(|segment| {
-            let lists = hashes
-                .iter()
-                .map(|&hash| Some(segment.find_list(hash)?.postings));
-            let mut lists: Vec<_> = lists.collect::<Option<_>>()?;
-            lists.sort_unstable_by_key(PostingList::len);
-            Some((&**segment, lists))
-        })
+    /// Returns the index of each segment that has all `hashes`, with their lists, shortest first.
+    fn iter_lists(&self, hashes: &[u64]) -> impl Iterator<Item = (usize, Vec<PostingList<'_>>)> {
+        self.segments
+            .iter()
+            .enumerate()
+            .filter_map(|(index, segment)| {
+                let lists = hashes
+                    .iter()
+                    .map(|&hash| Some(segment.find_list(hash)?.postings));
+                let mut lists: Vec<_> = lists.collect::<Option<_>>()?;
+                lists.sort_unstable_by_key(PostingList::len);
+                Some((index, lists))
+            })
     }
 }
 

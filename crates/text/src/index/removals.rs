@@ -91,7 +91,13 @@ impl Removals {
 
     #[inline]
     pub fn contains(&self, ordinal: u32) -> bool {
-        self.bits[ordinal as usize / 64].load(Ordering::Acquire) >> (ordinal % 64) & 1 != 0
+        self.get_word(ordinal / 64) >> (ordinal % 64) & 1 != 0
+    }
+
+    /// Returns the bits of the 64 documents from the ordinal `64 * index`.
+    #[inline]
+    pub fn get_word(&self, index: u32) -> u64 {
+        self.bits[index as usize].load(Ordering::Acquire)
     }
 
     pub fn get_count(&self) -> usize {

@@ -1,6 +1,7 @@
 //! An immutable inverted index of some documents, with a bitmap of the removed ones.
 
 use std::borrow::Borrow;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -8,8 +9,10 @@ use bytemuck::{Pod, Zeroable, cast_slice, pod_collect_to_vec};
 
 use super::Document;
 use super::bm25::ImpactFunction;
+use super::posting_sorter::PostingSorter;
 use super::postings::{BLOCK_LENGTH, Block, Cursor, END_ORDINAL, Posting, PostingList};
 use super::removals::{Removals, Totals};
+use super::tenants::TenantTable;
 use super::term_list::{ListCache, MIN_CACHED_BLOCKS, TermList};
 
 /// The mean number of terms between two entries of [`Segment::bucket_starts`].
@@ -31,6 +34,7 @@ pub struct Segment {
     /// By ordinal.
     pub(super) keys: Vec<u32>,
     pub(super) lengths: Vec<u16>,
+    tenants: TenantTable,
     /// Of all documents, removed ones included.
     pub(super) totals: Totals,
     /// When the newest document was written, or zero if every reader is at a later time.
@@ -95,10 +99,17 @@ fn compute_bucket_starts(hashes: impl Iterator<Item = u64>, bucket_count: usize)
 impl Segment {
     /// Inverts `documents`, each with its key. There must be fewer than 2^24.
     pub fn build(documents: &[(u32, impl Borrow<Document>)]) -> Self {
+        let mut documents =
+            Vec::from_iter((documents.iter()).map(|(key, document)| (*key, document.borrow())));
+        documents.sort_by_key(|(_, document)| document.tenant_hash);
         let keys = documents.iter().map(|(key, _)| *key).collect();
-        let documents = documents.iter().map(|(_, document)| document.borrow());
+        let documents = documents.iter().map(|&(_, document)| document);
+        let mut tenants = TenantTable::default();
+        for (ordinal, document) in (0..).zip(documents.clone()) {
+            tenants.append_document(document.tenant_hash, ordinal);
+        }
         let lengths = documents.clone().map(|document| document.length);
-        let mut segment = Self::from_documents(keys, lengths.collect());
+        let mut segment = Self::from_documents(keys, lengths.collect(), tenants);
 
         // Hashes are uniform, so after a counting sort few buckets have more than one term.
         let hashes = documents.clone().flat_map(|document| &document.hashes);
@@ -151,26 +162,34 @@ impl Segment {
         &self.keys
     }
 
-    /// Returns all but the keys and the removals, in the byte order of the machine.
-    pub fn get_arrays(&self) -> [&[u8]; 5] {
-        [
+    /// Returns all but the keys and the removals, in the byte order of the machine. The last array is
+    /// absent without tenants.
+    pub fn get_arrays(&self) -> Vec<&[u8]> {
+        let mut arrays = vec![
             cast_slice(&self.lengths),
             cast_slice(&self.terms[..self.terms.len() - 1]),
             cast_slice(&self.blocks),
             &self.packed_postings,
             cast_slice(&self.remainders),
-        ]
+        ];
+        arrays.extend((!self.tenants.0.is_empty()).then(|| cast_slice(&self.tenants.0)));
+        arrays
     }
 
     /// Creates a segment from the output of [`get_arrays`](Self::get_arrays) and a key for each document.
     pub fn from_arrays(keys: Vec<u32>, arrays: Vec<Vec<u8>>) -> Option<Self> {
-        let [lengths, terms, blocks, packed_postings, remainders] = arrays.try_into().ok()?;
+        let mut arrays = arrays.into_iter();
+        let [lengths, terms, blocks, packed_postings, remainders] =
+            Vec::from_iter(arrays.by_ref().take(5)).try_into().ok()?;
+        let tenants = TenantTable(pod_collect_to_vec::<u8, _>(
+            &arrays.next().unwrap_or_default(),
+        ));
         let segment = Self {
             terms: pod_collect_to_vec::<u8, _>(&terms),
             blocks: pod_collect_to_vec::<u8, _>(&blocks),
             packed_postings,
             remainders: pod_collect_to_vec::<u8, _>(&remainders),
-            ..Self::from_documents(keys, pod_collect_to_vec::<u8, _>(&lengths))
+            ..Self::from_documents(keys, pod_collect_to_vec::<u8, _>(&lengths), tenants)
         };
         Some(segment.finish_terms())
     }
@@ -200,27 +219,36 @@ impl Segment {
         is_included: impl Fn(u32) -> bool,
         on_term: impl Fn(),
     ) -> Merge<'_> {
-        let (mut keys, mut lengths) = (Vec::new(), Vec::new());
-        let ordinal_maps = Vec::from_iter(inputs.iter().map(|input| {
-            Vec::from_iter((0..).zip(&input.lengths).map(|(ordinal, &length)| {
-                let key = input.get_live_key(ordinal).filter(|&key| is_included(key));
-                key.map_or(END_ORDINAL, |key| {
-                    keys.push(key);
-                    lengths.push(length);
-                    keys.len() as u32 - 1
-                })
-            }))
+        let mut ranges = Vec::from_iter(inputs.iter().enumerate().flat_map(|(index, input)| {
+            let ranges = input.tenants.iter_ranges(input.keys.len());
+            ranges.map(move |(tenant_hash, range)| (tenant_hash, index, range))
         }));
+        ranges.sort_by_key(|&(tenant_hash, ..)| tenant_hash);
+        let (mut keys, mut lengths, mut tenants) = (Vec::new(), Vec::new(), TenantTable::default());
+        let mut ordinal_maps =
+            Vec::from_iter((inputs.iter()).map(|input| vec![END_ORDINAL; input.keys.len()]));
+        for (tenant_hash, index, range) in ranges {
+            let input = &inputs[index];
+            for ordinal in range {
+                if let Some(key) = input.get_live_key(ordinal).filter(|&key| is_included(key)) {
+                    ordinal_maps[index][ordinal as usize] = keys.len() as u32;
+                    tenants.append_document(tenant_hash, keys.len() as u32);
+                    keys.push(key);
+                    lengths.push(input.lengths[ordinal as usize]);
+                }
+            }
+        }
         let max_timestamp = inputs.iter().map(|input| input.max_timestamp).max();
-        let mut output =
-            Self::from_documents(keys, lengths).with_max_timestamp(max_timestamp.unwrap_or(0));
+        let mut output = Self::from_documents(keys, lengths, tenants)
+            .with_max_timestamp(max_timestamp.unwrap_or(0));
         let impacts = output.get_impact_function();
 
         // For each input that has terms left: its next hash, its index and the index of that term.
         let mut heads = Vec::from_iter(
             (0..inputs.len()).filter_map(|index| Some((inputs[index].get_hash(0)?, index, 0))),
         );
-        let mut postings = Vec::new();
+        let is_interleaved = inputs.len() > 1 && !output.tenants.0.is_empty();
+        let (mut postings, mut sorter) = (Vec::new(), PostingSorter::new(output.keys.len()));
         while let Some(min_hash) = heads.iter().map(|&(hash, ..)| hash).min() {
             heads.retain_mut(|(hash, input_index, term_index)| {
                 if *hash != min_hash {
@@ -233,6 +261,9 @@ impl Segment {
                 next_hash.inspect(|&next_hash| *hash = next_hash).is_some()
             });
             if !postings.is_empty() {
+                if is_interleaved {
+                    sorter.sort_postings(&mut postings);
+                }
                 output.append_term(min_hash, &mut postings, impacts);
             }
             on_term();
@@ -245,15 +276,17 @@ impl Segment {
     }
 
     /// Returns a segment that has no terms yet.
-    fn from_documents(mut keys: Vec<u32>, mut lengths: Vec<u16>) -> Self {
+    fn from_documents(mut keys: Vec<u32>, mut lengths: Vec<u16>, mut tenants: TenantTable) -> Self {
         assert!(keys.len() <= Posting::MAX_ORDINAL_COUNT);
         keys.shrink_to_fit();
         lengths.shrink_to_fit();
+        tenants.0.shrink_to_fit();
         Self {
             totals: Totals::from_lengths(lengths.iter().copied()),
             removals: Removals::new(keys.len()),
             keys,
             lengths,
+            tenants,
             ..Self::default()
         }
     }
@@ -337,6 +370,11 @@ impl Segment {
         })
     }
 
+    /// Returns the ordinals of the tenant `hash`, unless the segment has none of its documents.
+    pub(super) fn find_tenant_range(&self, hash: u64) -> Option<Range<u32>> {
+        self.tenants.find_range(hash, self.keys.len())
+    }
+
     /// Returns the number of documents, removed ones included.
     pub(super) fn get_document_count(&self) -> usize {
         self.keys.len()
@@ -369,6 +407,7 @@ impl Segment {
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&*self.keys)
             + size_of_val(&*self.lengths)
+            + size_of_val(&*self.tenants.0)
             + self.removals.get_memory_bytes()
             + size_of_val(&*self.terms)
             + size_of_val(&*self.bucket_starts)

@@ -35,8 +35,15 @@ pub(super) struct TermList<'a> {
 }
 
 impl<'a> TermList<'a> {
+    /// Like [`load_dense_list`](Self::load_dense_list), for a search of `span_length` consecutive
+    /// documents. The bitmap covers the whole segment, so a search of a small part does not build it.
+    pub fn load_dense_list_for(self, span_length: usize) -> Option<&'a DenseList> {
+        let is_long = span_length * DENSE_LIST_RATIO >= self.segment.get_document_count();
+        is_long.then(|| self.load_dense_list())?
+    }
+
     /// Returns `None` unless the list is dense.
-    pub fn load_dense_list(self) -> Option<&'a DenseList> {
+    fn load_dense_list(self) -> Option<&'a DenseList> {
         let document_count = self.segment.get_document_count();
         let is_dense = self.postings.len() * DENSE_LIST_RATIO >= document_count;
         let cell = &self.cache.filter(|_| is_dense)?.dense_list;
