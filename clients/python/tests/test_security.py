@@ -8,7 +8,7 @@ import pytest
 from conftest import start_cluster
 from test_fork import check_forked_children
 
-from tidegate import Client, KeyDefinition, Session, TidegateError
+from tidegate import Client, KeyDefinition, KeyLimits, Session, TidegateError
 
 TIMEOUT_MS = 60_000
 
@@ -41,6 +41,11 @@ def check_scoped_key(admin: Session, urls: list[str], ca_path: Path) -> None:
         assert [hit.id for hit in hits] == ["own"]
         with pytest.raises(TidegateError, match="scope"):
             session.delete("notes", ["0"], timeout_ms=TIMEOUT_MS)
+    limits: KeyLimits = {"writes_per_second": 1}
+    with pytest.raises(TidegateError, match="concurrent_reads=0"):
+        admin.create_key("a", "write", limits={"concurrent_reads": 0})
+    admin.create_key("a", "write", limits=limits, timeout_ms=TIMEOUT_MS)
+    assert admin.list_keys(timeout_ms=TIMEOUT_MS)[0].limits == limits
     admin.delete_key("a", timeout_ms=TIMEOUT_MS)
     assert admin.list_keys(timeout_ms=TIMEOUT_MS) == []
 

@@ -106,7 +106,7 @@ export class Session {
     settings: KeySettings,
     options?: WriteOptions,
   ): Promise<WriteResult & { key: string }> {
-    for (const [field, value] of Object.entries(settings)) {
+    for (const [field, value] of Object.entries({ ...settings, ...settings.limits })) {
       if (value === undefined) throw createArgumentError(`${field} must not be undefined`);
     }
     return this.#executeWrite("PUT", `${KEYS_PATH}/${encodeName(name)}`, {

@@ -93,6 +93,8 @@ export interface KeySettings {
   collections?: readonly string[];
   /** Equalities that every row read, replaced or written must satisfy. */
   scope?: Record<string, string | number | bigint | boolean>;
+  /** What each node accepts from the key. Past a limit, it answers `OVERLOADED`. */
+  limits?: { concurrentReads?: number; writesPerSecond?: number };
 }
 
 /** A whole row. `attributes` is optional only if `A` has no required property. */

@@ -114,7 +114,8 @@ test("a key with a scope uses only its own rows", async () => {
   await admin.createCollection("tenants", { dimension: 1, metric: "l2" }, LONG_TIMEOUT);
   await admin.openCollection("tenants").upsert([{ id: "other", vector: [1] }], LONG_TIMEOUT);
   const scope = { tenantId: "a", org_id: 7 };
-  const settings = { role: "write", collections: ["tenants"], scope } as const;
+  const limits = { concurrentReads: 8, writesPerSecond: 200 };
+  const settings = { role: "write", collections: ["tenants"], scope, limits } as const;
   const { key } = await admin.createKey("a", settings, LONG_TIMEOUT);
   assert.deepEqual((await admin.listKeys(LONG_TIMEOUT)).keys, [{ name: "a", ...settings }]);
   await assert.rejects(admin.createKey("b", { role: "read", scope: undefined as never }), /scope/);

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use clap::Subcommand;
 use tidegate_client::proto::{
-    CollectionNames, Consistency, KeyDefinition, ListKeysRequest, ReadOptions,
+    CollectionNames, Consistency, KeyDefinition, ListKeysRequest, ReadOptions, RequestLimits,
 };
 use tidegate_transfer::connect_to_cluster;
 
@@ -25,6 +25,12 @@ pub enum KeyCommand {
         /// The attributes of the rows that the key may use, such as '{"tenant": "acme"}'
         #[arg(long, value_name = "JSON")]
         scope: Option<String>,
+        /// The most reads of the key that each node runs at once [default: no limit]
+        #[arg(long, value_name = "COUNT")]
+        concurrent_reads: Option<u32>,
+        /// The most rows a second that the key may write through each node [default: no limit]
+        #[arg(long, value_name = "RATE")]
+        writes_per_second: Option<u32>,
         #[command(flatten)]
         node: NodeArgs,
     },
@@ -35,8 +41,19 @@ pub enum KeyCommand {
         #[command(flatten)]
         node: NodeArgs,
     },
-    /// Print the name, role, collections and scope of each key, separated by tabs
+    /// Print the name, role, collections, scope and any limits of each key, separated by tabs
     List(NodeArgs),
+}
+
+/// Returns a further column for each limit.
+fn format_limits(limits: RequestLimits) -> String {
+    let columns = [
+        ("concurrent_reads", limits.concurrent_reads),
+        ("writes_per_second", limits.writes_per_second),
+    ];
+    String::from_iter(
+        (columns.into_iter()).filter_map(|(name, value)| Some(format!("\t{name}={}", value?))),
+    )
 }
 
 pub async fn run(command: KeyCommand) -> anyhow::Result<()> {
@@ -52,13 +69,20 @@ pub async fn run(command: KeyCommand) -> anyhow::Result<()> {
             role,
             collections,
             scope,
+            concurrent_reads,
+            writes_per_second,
             ..
         } => {
+            let limits = RequestLimits {
+                concurrent_reads,
+                writes_per_second,
+            };
             let definition = KeyDefinition {
                 name,
                 role,
                 collections: collections.map(|names| CollectionNames { names }),
                 scope,
+                limits: (limits != RequestLimits::default()).then_some(limits),
             };
             let key = session.create_key(definition).await?;
             writeln!(io::stdout(), "{key}")?;
@@ -77,9 +101,10 @@ pub async fn run(command: KeyCommand) -> anyhow::Result<()> {
                     .collections
                     .map_or("-".to_owned(), |list| list.names.join(","));
                 let scope = key.scope.as_deref().unwrap_or("-");
+                let limits = format_limits(key.limits.unwrap_or_default());
                 writeln!(
                     io::stdout(),
-                    "{}\t{}\t{collections}\t{scope}",
+                    "{}\t{}\t{collections}\t{scope}{limits}",
                     key.name,
                     key.role
                 )?;

@@ -9,6 +9,7 @@ pub mod cost;
 mod definition;
 mod encoding;
 mod fields;
+mod key;
 mod outcome;
 pub mod restore;
 mod rows;
@@ -159,10 +160,12 @@ impl<'a> Operation<'a> {
             Self::DropCollection | Self::SetIndexKind(_) | Self::SetMetadata(_) => {
                 ClusterVersion::V1
             }
+            Self::SetKey(Some(value)) => key::get_required_version(value),
             Self::CommitRestore(_, aliases) if aliases.is_empty() => ClusterVersion::V2,
-            Self::CommitRestore(..) | Self::SetKey(_) | Self::SetAlias(_) | Self::DeleteAlias => {
-                ClusterVersion::V4
-            }
+            Self::CommitRestore(..)
+            | Self::SetKey(None)
+            | Self::SetAlias(_)
+            | Self::DeleteAlias => ClusterVersion::V4,
         }
     }
 }

@@ -59,6 +59,9 @@ pub const MAX_COMPONENT_MAGNITUDE: f32 = 1e17;
 pub const MIN_COSINE_COMPONENT: f32 = 1e-15;
 /// Most API keys in the log.
 pub const MAX_KEYS: usize = 10_000;
+
+/// The highest value in the `limits` of an API key.
+pub const MAX_KEY_LIMIT: usize = 1_000_000;
 /// Longest name of an API key, in bytes.
 pub const MAX_KEY_NAME_BYTES: usize = 64;
 /// Most `collections` of an API key.

@@ -2,7 +2,7 @@
 
 use prost::Message;
 use tidegate_core::command::{API_KEY_PREFIX, Operation};
-use tidegate_core::limits::{MAX_KEY_COLLECTIONS, MAX_KEY_NAME_BYTES};
+use tidegate_core::limits::{MAX_KEY_COLLECTIONS, MAX_KEY_LIMIT, MAX_KEY_NAME_BYTES};
 use tidegate_core::tagged::decode_known_fields;
 use tidegate_core::validation::{quote, validate_collection_name, validate_range};
 use tidegate_core::{Command, Error, Result};
@@ -37,7 +37,7 @@ fn validate_name(name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Validates `definition`, and makes its scope compact.
+/// Validates `definition`, makes its scope compact and drops empty `limits`.
 fn normalize_definition(mut definition: KeyDefinition) -> Result<KeyDefinition> {
     let is_limited = definition.collections.is_some() || definition.scope.is_some();
     match &*definition.role {
@@ -64,6 +64,18 @@ fn normalize_definition(mut definition: KeyDefinition) -> Result<KeyDefinition> 
     if let Some(scope) = &mut definition.scope {
         *scope = Scope::parse(scope)?.as_str().to_owned();
     }
+    let limits = definition.limits.unwrap_or_default();
+    for (field, value) in [
+        ("limits.concurrent_reads", limits.concurrent_reads),
+        ("limits.writes_per_second", limits.writes_per_second),
+    ] {
+        value.map_or(Ok(()), |value| {
+            validate_range(field, value as usize, 1, MAX_KEY_LIMIT)
+        })?;
+    }
+    definition
+        .limits
+        .take_if(|limits| limits.encoded_len() == 0);
     Ok(definition)
 }
 
@@ -172,5 +184,37 @@ impl LocalRead for FindKeyRequest {
             definition: key.and_then(|key| key.definition),
             receipt: None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_core::ClusterVersion;
+    use tidegate_proto::RequestLimits;
+
+    use super::*;
+
+    #[test]
+    fn only_a_key_with_a_limit_requires_cluster_version_5() {
+        for (concurrent_reads, expected) in
+            [(None, ClusterVersion::V4), (Some(1), ClusterVersion::V5)]
+        {
+            let request = CreateKeyRequest {
+                definition: Some(KeyDefinition {
+                    name: "acme".into(),
+                    role: "read".into(),
+                    limits: Some(RequestLimits {
+                        concurrent_reads,
+                        writes_per_second: None,
+                    }),
+                    ..KeyDefinition::default()
+                }),
+                digest: vec![0; DIGEST_BYTES],
+                options: None,
+            };
+            let command = request.encode_command(None).unwrap();
+            let operation = Command::decode(&command).unwrap().operation;
+            assert_eq!(operation.get_required_version(), expected);
+        }
     }
 }

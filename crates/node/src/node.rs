@@ -14,7 +14,7 @@ use tidegate_proto::{
 use crate::counters::Limiter;
 use crate::executor::{Arrival, Executor, Flow};
 use crate::reads::{FramedSearch, Read, answer_search, execute_read};
-use crate::{IndexNode, LogNode, NodeMetrics, ResponseAccount};
+use crate::{IndexNode, KeyCounters, LogNode, NodeMetrics, ResponseAccount};
 
 /// A running node. Its methods may be called from any tokio runtime.
 #[derive(Clone)]
@@ -149,6 +149,11 @@ impl Node {
     /// Returns the read counts and queue lengths.
     pub fn get_metrics(&self) -> NodeMetrics {
         dispatch!(self, node => node.reader.get_metrics())
+    }
+
+    /// Returns the CPU time of each key's reads, without their helper threads in parallel scans.
+    pub fn get_read_cpu_nanos(&self) -> &KeyCounters {
+        self.get_executor().get_read_cpu_nanos()
     }
 
     /// Replaces the injected faults.

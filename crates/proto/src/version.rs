@@ -24,6 +24,7 @@ impl request::Body {
                 (batch.searches.iter()).any(|search| search.min_vector_score.is_some())
             }
             Self::Write(write) => write.max_deleted_count.is_some(),
+            Self::CreateKey(request) => (request.definition.iter()).any(|key| key.limits.is_some()),
             _ => false,
         };
         if requires_version_5 {

@@ -86,6 +86,8 @@ def _get_required_version(request: messages.Request) -> int:
         case "get" | "scan":
             read = getattr(request, kind)
             requires_version_4 = any(map(read.HasField, ("include_attributes", "attribute_names")))
+        case "create_key" if request.create_key.definition.HasField("limits"):
+            return 5
         case "write":
             if request.write.HasField("max_deleted_count"):
                 return 5

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from types import EllipsisType
-from typing import Unpack
+from typing import Unpack, cast
 
 from tidegate import _encoding as encoding
 from tidegate import _messages_pb2 as messages
@@ -11,7 +11,7 @@ from tidegate import _writes as writes
 from tidegate._call import Call
 from tidegate._errors import create_argument_error
 from tidegate._json import decode_attributes, encode_attributes
-from tidegate._types import KeyDefinition, ReadOptions, Role, WriteOptions, WriteResult
+from tidegate._types import KeyDefinition, KeyLimits, ReadOptions, Role, WriteOptions, WriteResult
 
 
 def create_key(
@@ -20,12 +20,13 @@ def create_key(
     *,
     collections: Iterable[str] | EllipsisType = ...,
     scope: Mapping[str, object] | EllipsisType = ...,
+    limits: KeyLimits | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[str]:
     """Create an API key and return it. This revokes an earlier key with the same name.
 
     `collections` names the collections and aliases that the key may use. `scope` has equalities
-    that every row read, replaced or written must satisfy.
+    that every row read, replaced or written must satisfy. `limits` apply on each node.
     """
     if collections is None or scope is None:
         raise create_argument_error("collections and scope must not be None; leave them out")
@@ -38,6 +39,11 @@ def create_key(
         definition.collections.CopyFrom(messages.CollectionNames(names=names))
     if scope is not ...:
         definition.scope = encode_attributes("scope", scope).decode()
+    for field, value in (limits or {}).items():
+        if field not in KeyLimits.__annotations__ or type(value) is not int or not 0 < value < 2**32:
+            expected = "concurrent_reads and writes_per_second as positive integers"
+            raise create_argument_error(f"limits takes {expected}, got {field}={value!r}")
+        setattr(definition.limits, field, value)
 
     def parse_response(response: messages.Response) -> tuple[str, str]:
         return response.write.key, response.write.token
@@ -58,7 +64,8 @@ def delete_key(name: str, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
 def _decode_key(key: messages.KeyDefinition) -> KeyDefinition:
     collections = tuple(key.collections.names) if key.HasField("collections") else None
     scope = decode_attributes(key.scope.encode()) if key.HasField("scope") else None
-    return KeyDefinition(key.name, key.role, collections, scope)
+    limits = cast("KeyLimits", {field.name: value for field, value in key.limits.ListFields()})
+    return KeyDefinition(key.name, key.role, collections, scope, limits or None)
 
 
 def list_keys(**options: Unpack[ReadOptions]) -> Call[list[KeyDefinition]]:

@@ -72,6 +72,13 @@ class Collection:
     aliases: tuple[str, ...] = ()
 
 
+class KeyLimits(TypedDict, total=False):
+    """What each node accepts from an API key. Past a limit, it answers `OVERLOADED`."""
+
+    concurrent_reads: int
+    writes_per_second: int
+
+
 @dataclass(frozen=True, slots=True)
 class KeyDefinition:
     """What an API key may do. `None` stands for no limit."""
@@ -80,6 +87,7 @@ class KeyDefinition:
     role: str
     collections: tuple[str, ...] | None
     scope: dict[str, Any] | None
+    limits: KeyLimits | None = None
 
 
 @dataclass(slots=True)

@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use tidegate_core::RowKey;
 
+use crate::{KeyCounters, KeyTag};
+
 /// Flows that share an entry of [`ReadCosts`] only blur each other's estimate.
 const COST_ENTRY_COUNT: usize = 1024;
 /// An estimate is the mean of about this many reads.
 const SMOOTHED_READ_COUNT: u32 = 32;
+const KEY_TAG_SHIFT: u32 = u64::BITS - KeyTag::BIT_COUNT;
 
 /// Identifies the reads of one API key in one collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,20 +20,32 @@ pub(crate) struct Flow(pub(super) u64);
 impl Flow {
     pub(crate) fn new(key_hash: u64, collection: &str) -> Self {
         let collection_hash = RowKey::from_id(collection).0;
-        Self(collection_hash.wrapping_add(key_hash))
+        let low_bits = collection_hash.wrapping_add(key_hash) & (u64::MAX >> KeyTag::BIT_COUNT);
+        Self(key_hash << KEY_TAG_SHIFT | low_bits)
+    }
+
+    fn get_key_tag(self) -> KeyTag {
+        KeyTag(self.0 >> KEY_TAG_SHIFT)
     }
 }
 
-/// The mean CPU time of the recent reads of each flow, in nanoseconds.
-pub(super) struct ReadCosts(Box<[AtomicU32; COST_ENTRY_COUNT]>);
+/// The CPU time of reads, in nanoseconds.
+pub(super) struct ReadCosts {
+    /// Of the recent reads of each flow.
+    means: Box<[AtomicU32; COST_ENTRY_COUNT]>,
+    pub(super) totals: KeyCounters,
+}
 
 impl ReadCosts {
     pub(super) fn new() -> Self {
-        Self(Box::new([const { AtomicU32::new(0) }; _]))
+        Self {
+            means: Box::new([const { AtomicU32::new(0) }; _]),
+            totals: KeyCounters::default(),
+        }
     }
 
     fn get_entry(&self, flow: Flow) -> &AtomicU32 {
-        &self.0[flow.0 as usize % COST_ENTRY_COUNT]
+        &self.means[flow.0 as usize % COST_ENTRY_COUNT]
     }
 
     /// Returns the expected CPU time of the next read of `flow`.
@@ -38,8 +53,15 @@ impl ReadCosts {
         Duration::from_nanos(self.get_entry(flow).load(Ordering::Relaxed).into())
     }
 
+    /// Adds `cpu_time` to the total of the key of `flow`, and leaves the estimate unchanged.
+    pub(super) fn charge_key(&self, flow: Flow, cpu_time: Duration) {
+        self.totals
+            .add(flow.get_key_tag(), cpu_time.as_nanos() as u64);
+    }
+
     /// Records that `read_count` reads took `cpu_time` together. Concurrent calls may count as one.
     pub(super) fn record_reads(&self, flow: Flow, read_count: usize, cpu_time: Duration) {
+        self.charge_key(flow, cpu_time);
         let total = self.estimate_cost(flow) * SMOOTHED_READ_COUNT + cpu_time;
         let mean = total / (SMOOTHED_READ_COUNT + read_count as u32);
         let nanos = u32::try_from(mean.as_nanos()).unwrap_or(u32::MAX);

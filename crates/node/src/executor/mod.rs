@@ -32,7 +32,9 @@ use std::time::{Duration, Instant};
 use thread_local::ThreadLocal;
 use tidegate_core::{Error, Result};
 use tidegate_scheduler::WorkClass::Bulk;
-use tidegate_scheduler::{is_cpu_saturated, record_interactive_requests, yield_cpu};
+use tidegate_scheduler::{
+    is_cpu_saturated, read_thread_cpu_time, record_interactive_requests, yield_cpu,
+};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
@@ -49,6 +51,7 @@ use self::queue::JobQueue;
 pub(crate) use self::throttle::Throttle;
 pub(crate) use self::view_cache::{ViewCache, ViewOrigin};
 use self::workers::Workers;
+use crate::KeyCounters;
 use crate::counters::Counter;
 
 const SHED_RETRY_AFTER_MS: std::ops::Range<u32> = 20..100;
@@ -188,12 +191,15 @@ impl Executor {
             caller: Arc::downgrade(&is_claimed),
         };
         let (sender, mut receiver) = oneshot::channel();
+        let costs = Arc::clone(&self.workers.costs);
         let task = move |_| {
             let now = Instant::now();
             if now > schedule.deadline || !bulk.caller.upgrade().is_some_and(claim_read) {
                 return ControlFlow::Continue(());
             }
+            let start_cpu_time = read_thread_cpu_time();
             let (output, next_step) = run_preemptibly(now, Some(bulk), read);
+            costs.charge_key(flow, read_thread_cpu_time() - start_cpu_time);
             let _ = sender.send(output);
             if schedule.is_batch_subquery || next_step.is_break() {
                 yield_cpu();
@@ -237,6 +243,10 @@ impl Executor {
         let node_id = &self.node_id;
         let message = format!("node {node_id} has more reads than it can execute in time");
         Error::overloaded(message, rand::random_range(SHED_RETRY_AFTER_MS))
+    }
+
+    pub(crate) fn get_read_cpu_nanos(&self) -> &KeyCounters {
+        &self.workers.costs.totals
     }
 
     /// Returns the number of reads that wait for a worker.

@@ -72,8 +72,10 @@ impl Workers {
                 context.now = Instant::now();
             }
             // The costs decide where a read starts, and none starts on a disk worker.
-            if !should_shed && thread_kind == ThreadKind::Worker {
-                costs.record_reads(flow, read_count, read_thread_cpu_time() - start_cpu_time);
+            let cpu_time = read_thread_cpu_time() - start_cpu_time;
+            match !should_shed && thread_kind == ThreadKind::Worker {
+                true => costs.record_reads(flow, read_count, cpu_time),
+                false => costs.charge_key(flow, cpu_time),
             }
             record_interactive_requests(context.answered_count);
             ControlFlow::Continue(())

@@ -80,6 +80,7 @@ pub(super) fn split_frame(
             let is_authorized = || {
                 // The requests of a batch are not decoded here, so limits could not be applied.
                 caller.get_limits().is_none()
+                    && caller.get_quota().is_none()
                     && caller
                         .authorize(OperationKind::from(kind).get_role())
                         .is_ok()

@@ -35,16 +35,17 @@ pub(super) async fn serve_dump(service: Arc<Service>, caller: Caller, body: Body
             }
         }
         let key_collections = limits.and_then(|limits| limits.get_collections());
+        let permit = (caller.get_quota()).map_or(Ok(None), |quota| quota.admit_reads(1))?;
         let node = service.node.get_log_node()?;
-        node.start_dump(request, key_collections).await
+        Ok((node.start_dump(request, key_collections).await?, permit))
     };
-    let dump = match start.await {
-        Ok(dump) => dump,
+    let (dump, permit) = match start.await {
+        Ok(output) => output,
         Err(error) => return create_error_response(error),
     };
     let (sender, mut receiver) = mpsc::channel(QUEUED_MESSAGES);
     let outcome = tokio::spawn(async move {
-        let source = dump.get_source().clone();
+        let (source, _permit) = (dump.get_source().clone(), permit);
         let outcome = service
             .shutdown
             .run_until_cancelled(send_messages(&service, &caller, dump, sender))

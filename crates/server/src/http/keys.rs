@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidegate_core::limits::MAX_KEY_COLLECTIONS;
 use tidegate_proto as proto;
@@ -48,6 +48,28 @@ enum Role {
 #[expect(dead_code, reason = "only the schema is used")]
 struct Scope(BTreeMap<String, Value>);
 
+/// What each node accepts from the key. Past a limit, it answers `OVERLOADED`.
+#[derive(Deserialize, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RequestLimits {
+    /// Each search of a batch counts.
+    #[serde(
+        default,
+        deserialize_with = "deserialize_present",
+        skip_serializing_if = "Option::is_none"
+    )]
+    #[schema(value_type = u32, required = false, minimum = 1, maximum = 1_000_000)]
+    concurrent_reads: Option<u32>,
+    /// Each upsert, update and deleted id counts.
+    #[serde(
+        default,
+        deserialize_with = "deserialize_present",
+        skip_serializing_if = "Option::is_none"
+    )]
+    #[schema(value_type = u32, required = false, minimum = 1, maximum = 1_000_000)]
+    writes_per_second: Option<u32>,
+}
+
 define_write_request! {
     struct CreateKeyRequest {
         #[schema(value_type = Role)]
@@ -59,6 +81,9 @@ define_write_request! {
         #[serde(default, deserialize_with = "deserialize_present")]
         #[schema(value_type = Scope, required = false)]
         scope: Option<RawJson>,
+        #[serde(default, deserialize_with = "deserialize_present")]
+        #[schema(value_type = RequestLimits, required = false)]
+        limits: Option<RequestLimits>,
     }
 }
 
@@ -89,6 +114,8 @@ struct KeyDefinition {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Scope>)]
     scope: Option<StoredJson>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limits: Option<RequestLimits>,
 }
 
 impl From<proto::KeyDefinition> for KeyDefinition {
@@ -98,6 +125,10 @@ impl From<proto::KeyDefinition> for KeyDefinition {
             role: definition.role,
             collections: definition.collections.map(|list| list.names),
             scope: definition.scope.and_then(StoredJson::from_text),
+            limits: definition.limits.map(|limits| RequestLimits {
+                concurrent_reads: limits.concurrent_reads,
+                writes_per_second: limits.writes_per_second,
+            }),
         }
     }
 }
@@ -134,6 +165,10 @@ async fn create_key(PathParameter(name): PathParameter, call: Call) -> HttpResul
                 .collections
                 .map(|list| proto::CollectionNames { names: list.0 }),
             scope: body.scope.map(|scope| RawJson::into_text(Some(scope))),
+            limits: body.limits.map(|limits| proto::RequestLimits {
+                concurrent_reads: limits.concurrent_reads,
+                writes_per_second: limits.writes_per_second,
+            }),
         }),
         digest: Vec::new(),
     };

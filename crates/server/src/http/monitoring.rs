@@ -85,6 +85,8 @@ pub(crate) fn create_readiness_error(message: &str, watermark: Watermark) -> Err
 struct MetricsQuery {
     /// False leaves out the series with the label `collection`.
     collections: Option<bool>,
+    /// False leaves out the series with the label `key`.
+    keys: Option<bool>,
 }
 
 /// Get the node's Prometheus metrics.
@@ -93,8 +95,11 @@ struct MetricsQuery {
         content_type = "application/openmetrics-text")))]
 async fn get_metrics(call: Call) -> HttpResult<impl IntoResponse> {
     call.caller.check_unlimited("/metrics")?;
-    let has_collections = call.parse_parameters::<MetricsQuery>()?.collections != Some(false);
+    let query = call.parse_parameters::<MetricsQuery>()?;
+    let [has_collections, has_keys] =
+        [query.collections, query.keys].map(|value| value != Some(false));
     let service = Arc::clone(&call.service);
-    let report = service.run_unpaced(async move { encode_metrics(&call.service, has_collections) });
+    let report = service
+        .run_unpaced(async move { encode_metrics(&call.service, has_collections, has_keys) });
     Ok(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], report.await))
 }

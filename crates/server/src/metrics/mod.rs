@@ -1,6 +1,7 @@
 //! Prometheus metrics. Everything but the request metrics is sampled when it is scraped.
 
 mod health;
+mod keys;
 mod requests;
 
 use std::sync::atomic::AtomicU64;
@@ -22,8 +23,8 @@ use crate::service::Service;
 type Labels<const N: usize, Value = &'static str> = [(&'static str, Value); N];
 type GaugeFamily<L> = Family<L, Gauge<f64, AtomicU64>>;
 
-/// Returns the metrics in the OpenMetrics text format. Those with the label `collection` can be left out.
-pub(crate) fn encode_metrics(service: &Service, has_collections: bool) -> String {
+/// Returns the metrics in the OpenMetrics text format. Those with the label `collection` or `key` can be left out.
+pub(crate) fn encode_metrics(service: &Service, has_collections: bool, has_keys: bool) -> String {
     let mut status = service.node.get_status();
     let mut registry = Registry::with_prefix("tidegate");
     service.metrics.register(&mut registry);
@@ -33,6 +34,9 @@ pub(crate) fn encode_metrics(service: &Service, has_collections: bool) -> String
     match has_collections {
         true => register_collection_metrics(&mut registry, &service.node),
         false => status.indexes.clear(),
+    }
+    if has_keys {
+        keys::register_key_metrics(&mut registry, service);
     }
     register_index_gauges(&mut registry, &status);
     health::register_checksum_gauges(&mut registry, &status);

@@ -7,6 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tidegate_core::ErrorCode;
+use tidegate_node::{KeyCounters, KeyTag, ResponseAccount};
 use tidegate_proto::response;
 
 use super::Labels;
@@ -24,6 +25,7 @@ pub(crate) struct RequestMetrics {
     /// The members of `durations` by [`OperationKind`], which spares a look-up per request.
     durations_by_kind: Vec<Histogram>,
     errors: Family<Labels<2>, Counter>,
+    pub(super) overloaded_requests: KeyCounters,
 }
 
 impl Default for RequestMetrics {
@@ -38,6 +40,7 @@ impl Default for RequestMetrics {
             durations,
             durations_by_kind,
             errors: Family::default(),
+            overloaded_requests: KeyCounters::default(),
         }
     }
 }
@@ -65,6 +68,10 @@ impl RequestMetrics {
         for code in error_codes {
             let labels = [("operation", kind.get_name()), ("code", code.as_str())];
             self.errors.get_or_create(&labels).inc();
+            if *code == ErrorCode::Overloaded {
+                let key = KeyTag::new(ResponseAccount::get_current().key_hash);
+                self.overloaded_requests.add(key, 1);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! Who has sent a request, and what the node does about that before and after running it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::http::HeaderMap;
@@ -10,8 +11,9 @@ use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_node::Node;
 use tidegate_proto::{request, response};
 
-use super::keys::parse_bearer_key;
+use super::keys::{hash_key_name, parse_bearer_key};
 use super::limits::KeyLimits;
+use super::quota::KeyQuota;
 use super::stored_keys::{KeyCache, StoredKey, parse_key_name};
 use super::{ApiKeys, AuditRecord, KeyGenerator, Role};
 use crate::startup::is_read;
@@ -39,6 +41,14 @@ impl Caller {
         match self {
             Self::Configured(..) => None,
             Self::Stored(key) => key.limits.as_ref(),
+        }
+    }
+
+    /// Returns the quota of a key whose definition has the field `limits`.
+    pub(crate) fn get_quota(&self) -> Option<&KeyQuota> {
+        match self {
+            Self::Configured(..) => None,
+            Self::Stored(key) => key.quota.as_ref(),
         }
     }
 
@@ -116,6 +126,22 @@ impl Authenticator {
         }
     }
 
+    /// Returns the stored keys that callers have presented to this node.
+    pub(crate) fn list_stored_keys(&self) -> Vec<Arc<StoredKey>> {
+        self.cache.list_keys()
+    }
+
+    /// Returns the names of those keys and of the configured ones, by their `key_hash`.
+    pub(crate) fn list_key_names(&self) -> HashMap<u64, String> {
+        let configured_names = (0..self.api_keys.count_keys().max(1)).map(|index| {
+            let name = self.api_keys.describe_key(index);
+            (index as u64, name.unwrap_or_else(|| "(nodes)".to_owned()))
+        });
+        let stored_keys = self.list_stored_keys().into_iter();
+        let stored_names = stored_keys.map(|key| (hash_key_name(&key.name), key.name.clone()));
+        configured_names.chain(stored_names).collect()
+    }
+
     /// Runs a request that the role of `caller` allows, within the caller's limits.
     pub(crate) async fn execute_request(
         &self,
@@ -124,6 +150,8 @@ impl Authenticator {
         mut request: request::Body,
     ) -> Result<response::Body> {
         self.verify_caller(caller, request.is_read()).await?;
+        let _permit =
+            (caller.get_quota()).map_or(Ok(None), |quota| quota.admit_request(&mut request))?;
         if let Some(limits) = caller.get_limits() {
             limits.restrict_request(&mut request)?;
         }

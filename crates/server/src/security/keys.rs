@@ -108,9 +108,13 @@ impl ApiKeys {
         self.read.is_empty() && self.write.is_empty() && self.admin.is_empty()
     }
 
+    pub(super) fn count_keys(&self) -> usize {
+        self.read.len() + self.write.len() + self.admin.len()
+    }
+
     /// Returns the account of the key in an `Authorization` header value, or the default one.
     pub(crate) fn find_account(&self, authorization: Option<&[u8]>) -> ResponseAccount {
-        let key_count = self.read.len() + self.write.len() + self.admin.len();
+        let key_count = self.count_keys();
         if let Ok((key_index, _)) = self.find_key(authorization) {
             return ResponseAccount {
                 key_hash: key_index as u64,
@@ -120,7 +124,7 @@ impl ApiKeys {
         }
         // Only a valid key gets responses that are charged, so its name need not be verified here.
         let name = parse_bearer_key(authorization).and_then(parse_key_name);
-        let key_hash = name.map(|name| RowKey::from_id(name).0);
+        let key_hash = name.map(hash_key_name);
         key_hash.map_or_else(Default::default, |key_hash| ResponseAccount {
             key_hash,
             key_index: key_count + key_hash as usize % STORED_KEY_ACCOUNT_COUNT,
@@ -168,6 +172,11 @@ impl ApiKeys {
             (Role::Read, &self.read),
         ]
     }
+}
+
+/// Returns the `key_hash` of the stored key called `name`.
+pub(super) fn hash_key_name(name: &str) -> u64 {
+    RowKey::from_id(name).0
 }
 
 /// Returns the key in an `Authorization` header value.

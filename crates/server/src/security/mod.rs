@@ -7,6 +7,7 @@ mod expiry;
 mod keys;
 mod limits;
 mod origin;
+mod quota;
 mod refusals;
 mod stored_keys;
 mod tls;

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 use super::credentials::encode_hex;
 use super::keys::create_invalid_key_error;
 use super::limits::KeyLimits;
+use super::quota::KeyQuota;
 use super::{Role, Secret};
 
 const KEY_PREFIX: &str = "tgk.";
@@ -79,9 +80,10 @@ impl KeyGenerator {
 
 /// A key that the log has had. Its definition never changes, because a new one gets a new secret.
 pub(crate) struct StoredKey {
-    pub(super) name: String,
+    pub(crate) name: String,
     pub(super) role: Role,
     pub(super) limits: Option<KeyLimits>,
+    pub(crate) quota: Option<KeyQuota>,
     digest: Digest,
     /// When the last successful verification began, in microseconds on the boot clock.
     verified_at: AtomicU64,
@@ -118,6 +120,11 @@ impl KeyCache {
         self.keys.read().get(&digest).cloned()
     }
 
+    /// Returns all entries, those of revoked keys included.
+    pub(super) fn list_keys(&self) -> Vec<Arc<StoredKey>> {
+        self.keys.read().values().cloned().collect()
+    }
+
     /// Returns the entry of `key`, which has `name`, if the key is valid.
     pub(super) async fn load_key(
         self: &Arc<Self>,
@@ -133,6 +140,7 @@ impl KeyCache {
         let key = Arc::new(StoredKey {
             role: Role::from_name(&definition.role).ok_or_else(create_invalid_key_error)?,
             limits: KeyLimits::parse(&definition)?,
+            quota: (definition.limits).map(|limits| KeyQuota::new(&definition.name, limits)),
             name: definition.name,
             digest,
             verified_at: AtomicU64::new(started_at.as_micros() as u64),

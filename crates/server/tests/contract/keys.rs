@@ -11,6 +11,7 @@ use tidegate_node::NodeRole;
 use tidegate_proto::{
     DumpRequest, DumpedCollection, ReadOptions, SearchRequest, WriteOptions, WriteRequest,
 };
+use tidegate_server::ServerConfig;
 
 use crate::forwarding::relay::Relay;
 use crate::harness::*;
@@ -21,10 +22,10 @@ const SECRETS: &str = "/v1/collections/secrets";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Sends requests to one node with one key.
-struct User<'a>(&'a TestNode, &'a str);
+pub struct User<'a>(pub &'a TestNode, pub &'a str);
 
 impl User<'_> {
-    async fn send_once(&self, method: Method, path: &str, body: &Value) -> Reply {
+    pub async fn send_once(&self, method: Method, path: &str, body: &Value) -> Reply {
         let mut path = path.to_owned();
         let mut body = match body {
             Value::Null => String::new(),
@@ -44,7 +45,7 @@ impl User<'_> {
         .await
     }
 
-    async fn get(&self, path: &str) -> Reply {
+    pub async fn get(&self, path: &str) -> Reply {
         self.send(Method::GET, path, Value::Null).await
     }
 
@@ -58,18 +59,18 @@ impl User<'_> {
         self.send(Method::DELETE, &path, Value::Null).await
     }
 
-    async fn write(&self, mut body: Value) -> Reply {
+    pub async fn write(&self, mut body: Value) -> Reply {
         body["timeout_ms"] = json!(120_000);
         self.send(Method::POST, WRITE, body).await
     }
 
-    async fn read(&self, action: &str, mut body: Value) -> Reply {
+    pub async fn read(&self, action: &str, mut body: Value) -> Reply {
         body["consistency"] = json!("strong");
         self.send(Method::POST, &format!("{NOTES}/{action}"), body)
             .await
     }
 
-    async fn create_key(&self, name: &str, definition: Value) -> String {
+    pub async fn create_key(&self, name: &str, definition: Value) -> String {
         let body = self
             .put(&format!("/v1/keys/{name}"), definition)
             .await
@@ -77,7 +78,7 @@ impl User<'_> {
         body["key"].as_str().unwrap().to_owned()
     }
 
-    fn connect(&self) -> Connection {
+    pub fn connect(&self) -> Connection {
         let options = ConnectionOptions {
             api_key: Some(self.1.to_owned()),
             ..Default::default()
@@ -114,7 +115,7 @@ impl User<'_> {
     }
 }
 
-async fn wait_for<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn wait_for<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> T {
     let wait = async {
         loop {
             match poll().await {
@@ -151,8 +152,12 @@ fn sort_ids(rows: &Value) -> Vec<&str> {
 }
 
 /// Returns `shard_count` index nodes after a log node, with the collections `notes` and `secrets`.
-async fn start_cluster(shard_count: u32) -> Vec<TestNode> {
-    let log_node = TestNode::start_with(set_credentials).await;
+pub async fn start_cluster(shard_count: u32) -> Vec<TestNode> {
+    let configure_node = |config: &mut ServerConfig| {
+        set_credentials(config);
+        config.is_fault_injection_enabled = true;
+    };
+    let log_node = TestNode::start_with(configure_node).await;
     log_node.wait_until_ready().await;
     let admin = User(&log_node, ADMIN_KEY);
     for path in [NOTES, SECRETS] {
@@ -169,7 +174,7 @@ async fn start_cluster(shard_count: u32) -> Vec<TestNode> {
         let seed_url = &log_node.url;
         let start_index_node = |number| {
             TestNode::start_with(move |config| {
-                set_credentials(config);
+                configure_node(config);
                 config.node.role = NodeRole::Index {
                     number,
                     has_fixed_replica: false,
@@ -507,6 +512,15 @@ async fn keys_are_validated_listed_replaced_and_revoked() {
         (json!({"role": "read", "collections": null}), "collections"),
         (json!({"role": "read", "scope": {}}), "scope"),
         (json!({"role": "read", "scope": null}), "scope"),
+        (json!({"role": "read", "limits": {"rows": 1}}), "rows"),
+        (
+            json!({"role": "read", "limits": {"concurrent_reads": 0}}),
+            "limits.concurrent_reads",
+        ),
+        (
+            json!({"role": "read", "limits": {"writes_per_second": 0}}),
+            "limits.writes_per_second",
+        ),
     ] {
         admin
             .put("/v1/keys/app", body)

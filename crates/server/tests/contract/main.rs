@@ -11,6 +11,7 @@ mod harness;
 mod http2;
 mod http_errors;
 mod http_operations;
+mod key_limits;
 mod keys;
 mod limits;
 mod overload;
