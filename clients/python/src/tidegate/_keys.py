@@ -40,7 +40,11 @@ def create_key(
     if scope is not ...:
         definition.scope = encode_attributes("scope", scope).decode()
     for field, value in (limits or {}).items():
-        if field not in KeyLimits.__annotations__ or type(value) is not int or not 0 < value < 2**32:
+        if (
+            field not in KeyLimits.__annotations__
+            or type(value) is not int
+            or not 0 < value < 2**32
+        ):
             expected = "concurrent_reads and writes_per_second as positive integers"
             raise create_argument_error(f"limits takes {expected}, got {field}={value!r}")
         setattr(definition.limits, field, value)
