@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidegate_core::tenant::validate_tenant;
 use tidegate_core::{Error, Metric, Result, SessionToken, VectorType};
 use tidegate_proto::{
     CreateCollectionRequest, CreateKeyRequest, DeleteAliasRequest, DeleteCollectionRequest,
-    DeleteKeyRequest, GetRequest, GetResponse, KeyDefinition, ListKeysRequest, ReadOperation,
-    SearchRequest, SearchResponse, SetAliasRequest, TextAttributes, TextQuery,
+    DeleteKeyRequest, GetRequest, GetResponse, KeyDefinition, ListKeysRequest, Operation,
+    ReadOperation, SearchRequest, SearchResponse, SetAliasRequest, TextAttributes, TextQuery,
     UpdateCollectionRequest, Upsert, WriteOperation, WriteRequest, WriteResponse,
 };
 
@@ -63,6 +64,8 @@ pub struct Session {
     client: Client,
     token: Arc<TokenCell>,
     route: Route,
+    /// Empty for none.
+    tenant: String,
 }
 
 impl Session {
@@ -71,6 +74,7 @@ impl Session {
             client,
             token: Arc::default(),
             route: Route::Any,
+            tenant: String::new(),
         }
     }
 
@@ -80,6 +84,29 @@ impl Session {
         Self {
             route,
             ..self.clone()
+        }
+    }
+
+    /// Returns a handle to the same session whose reads and writes of rows select `tenant`, unless
+    /// their request has one.
+    ///
+    /// # Errors
+    ///
+    /// `INVALID_ARGUMENT` for an empty `tenant`, which would cover all tenants.
+    pub fn with_tenant(&self, tenant: &str) -> Result<Self> {
+        validate_tenant("tenant", tenant)?;
+        Ok(Self {
+            tenant: tenant.to_owned(),
+            ..self.clone()
+        })
+    }
+
+    #[inline]
+    fn attach_tenant(&self, request: &mut impl Operation) {
+        if !self.tenant.is_empty()
+            && let Some(tenant) = request.get_tenant_mut().filter(|tenant| tenant.is_empty())
+        {
+            tenant.clone_from(&self.tenant);
         }
     }
 
@@ -106,6 +133,7 @@ impl Session {
     /// Sends any read. The tokens in its options are merged into the session first.
     pub async fn read<O: ReadOperation>(&self, mut request: O) -> Result<O::Response> {
         request.merge_tokens()?;
+        self.attach_tenant(&mut request);
         let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = self.client.read(request, &self.route).await;
         let mut response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;
@@ -132,6 +160,7 @@ impl Session {
         send: impl FnOnce(O) -> F,
     ) -> Result<WriteResponse> {
         request.merge_tokens()?;
+        self.attach_tenant(&mut request);
         let sent = self.attach_token(&mut request.get_options_mut().token)?;
         let result = send(request).await;
         let response = result.map_err(|error| self.merge_error_token(error, sent.as_ref()))?;

@@ -45,6 +45,7 @@ fn version_1_commands_keep_their_encoding() {
             collection: None,
             id: "b",
             commit_timestamp: Timestamp(9),
+            has_foreign_tenant: false,
         }],
         delete_filter: Some("f"),
         has_version_1_semantics: true,

@@ -33,6 +33,7 @@ mod scalar;
 mod scope;
 mod tautology;
 mod tenant;
+mod tenant_value;
 mod typed_value;
 mod value;
 
@@ -49,6 +50,7 @@ pub use projection::Projection;
 pub use scalar::{Number, Scalar};
 pub use scope::Scope;
 pub use tenant::normalize_tenant;
+pub use tenant_value::{insert_tenant, parse_tenant, read_tenant};
 use tidegate_core::limits::MAX_ATTRIBUTES_DEPTH;
 use tidegate_core::{ClusterVersion, Result};
 pub use typed_value::{DateTime, LargeInteger, Time, TypedValue};

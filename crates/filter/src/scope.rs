@@ -2,14 +2,15 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
+use std::sync::Arc;
 
 use tidegate_core::limits::MAX_SCOPE_BYTES;
 use tidegate_core::validation::{normalize_attributes, quote, validate_range};
-use tidegate_core::{Error, ErrorCode, Result};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
 
 use crate::json::JsonText;
 use crate::path::{PATH_SEPARATOR, find_values};
-use crate::{Filter, Scalar};
+use crate::{AttributeName, Condition, Expression, Filter, Scalar, TypedValue};
 
 /// A validated scope.
 #[derive(Clone, Debug)]
@@ -41,6 +42,36 @@ impl Scope {
     #[inline]
     pub fn parse_field(json: &str) -> Result<Option<Self>> {
         (!json.is_empty()).then(|| Self::parse(json)).transpose()
+    }
+
+    /// Returns the scope of the rows that have the string `value` in the top-level attribute `name`.
+    pub fn from_equality(name: &str, value: &str) -> Self {
+        let [name_json, value_json] =
+            [name, value].map(|text| serde_json::Value::from(text).to_string());
+        let key = match TypedValue::parse_string(value) {
+            Some(typed) => Scalar::Typed(typed),
+            None => Scalar::String(value.to_owned().into()),
+        };
+        Self {
+            text: ["{", &name_json, ":", &value_json, "}"].concat(),
+            filter: Filter::new(Expression::Attribute {
+                name: AttributeName::new(name, ClusterVersion::CURRENT),
+                condition: Condition::In(Arc::new(vec![key])),
+            }),
+        }
+    }
+
+    /// Returns the scope of the rows that are in both this one and `other`, which has other names.
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self {
+            text: [&self.text[..self.text.len() - 1], ",", &other.text[1..]].concat(),
+            filter: self.filter.intersect(&other.filter),
+        }
+    }
+
+    /// Returns the number of attribute names.
+    pub fn count_equalities(&self) -> usize {
+        self.filter.get_conjuncts().len()
     }
 
     /// Returns the JSON text.
@@ -159,6 +190,15 @@ mod tests {
         ] {
             let error = Scope::parse(json).unwrap_err();
             assert_eq!(error.code, ErrorCode::InvalidArgument, "{json}");
+        }
+    }
+
+    #[test]
+    fn a_built_scope_equals_its_parsed_text() {
+        for value in ["a\"b", "550E8400-E29B-41D4-A716-446655440000"] {
+            let other = Scope::parse(r#"{"u":1}"#).unwrap();
+            let scope = Scope::from_equality("t", value).intersect(&other);
+            assert_eq!(Scope::parse(scope.as_str()).unwrap().filter, scope.filter);
         }
     }
 

@@ -1,11 +1,13 @@
 //! Executes the requests of one frame that have the same operation.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
-use tidegate_proto::{ScoreRowsRequest, SearchRequest, ShardSearchRequest, response};
+use tidegate_proto::{ScoreRowsRequest, SearchRequest, ShardSearchRequest, WriteRequest, response};
 use tidegate_scheduler::record_interactive_requests;
 
 use crate::reads::start_searches;
@@ -16,6 +18,16 @@ const MAX_INTERACTIVE_WRITE_BYTES: usize = 20 << 10;
 
 /// The futures whose outputs together cover each request of a batch once.
 pub type BatchFutures = SmallVec<[BoxFuture<'static, BatchOutput>; 2]>;
+
+/// Keeps the requests of a batch within the limits of their API key. Each method refuses its request,
+/// or changes it.
+pub trait BatchRestriction: Send + Sync {
+    /// Restricts a search.
+    fn restrict_search(&self, request: &mut SearchRequest) -> Result<()>;
+
+    /// Restricts a write.
+    fn restrict_write(&self, request: &mut WriteRequest) -> Result<()>;
+}
 
 /// The results of some requests.
 #[derive(Default)]
@@ -108,7 +120,13 @@ impl Node {
     }
 
     /// Starts `requests`, which are at least one of a `kind` that [`Self::can_batch`] has accepted.
-    pub fn start_batch(&self, kind: BatchKind, requests: Vec<EncodedRequest>) -> BatchFutures {
+    /// Subqueries are refused if there is a `restriction`.
+    pub fn start_batch(
+        &self,
+        kind: BatchKind,
+        requests: Vec<EncodedRequest>,
+        restriction: Option<Arc<dyn BatchRestriction>>,
+    ) -> BatchFutures {
         match kind {
             BatchKind::Write => {
                 let node = self.get_log_node().expect("only a log node batches writes");
@@ -116,11 +134,13 @@ impl Node {
                     request.get_body().len() <= MAX_INTERACTIVE_WRITE_BYTES
                 };
                 record_interactive_requests(requests.iter().filter(is_short).count());
-                node.start_writes(&requests)
+                node.start_writes(requests, restriction)
             }
-            BatchKind::Search => start_searches::<SearchRequest>(self, requests),
-            BatchKind::ShardSearch => start_searches::<ShardSearchRequest>(self, requests),
-            BatchKind::ScoreRows => start_searches::<ScoreRowsRequest>(self, requests),
+            BatchKind::Search => start_searches::<SearchRequest>(self, requests, restriction),
+            BatchKind::ShardSearch => {
+                start_searches::<ShardSearchRequest>(self, requests, restriction)
+            }
+            BatchKind::ScoreRows => start_searches::<ScoreRowsRequest>(self, requests, restriction),
         }
     }
 }

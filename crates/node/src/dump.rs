@@ -35,6 +35,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::LogNode;
 use crate::gate::{GateOutcome, ReadRequirements};
 use crate::reads::{attach_token, build_no_cluster_error};
+use crate::tenant::{Tenant, refuse_tenant, validate_tenant_field};
 
 /// Each dump keeps the row versions of its snapshot in memory.
 pub(crate) const MAX_CONCURRENT_DUMPS: usize = 4;
@@ -129,6 +130,20 @@ fn check_version_3_definition(collection: &Collection) -> Result<()> {
     Err(Error::new(ErrorCode::FailedPrecondition, message))
 }
 
+/// Returns the scope of the rows in `scope` that `tenant` has in `collection`.
+fn restrict_scope(
+    scope: Option<Scope>,
+    collection: &Collection,
+    tenant: &str,
+) -> Result<Option<Scope>> {
+    let attribute = collection.tenant_attribute.as_deref();
+    let attribute = attribute.ok_or_else(|| refuse_tenant(tenant, &collection.name))?;
+    Ok(match Tenant::select(attribute, tenant, scope.as_ref())? {
+        Some(tenant) if !tenant.is_in_scope => Some(tenant.restrict_scope(scope.as_ref())),
+        _ => scope,
+    })
+}
+
 impl LogNode {
     /// Starts a dump once this node satisfies the request's read options. A dump of all collections
     /// has those with a name or an alias in `key_collections`, if that is present.
@@ -139,13 +154,19 @@ impl LogNode {
     ) -> Result<Dump> {
         let is_listed = |name: &String| key_collections.is_none_or(|names| names.contains(name));
         let options = request.options.unwrap_or_default();
-        let scope = Scope::parse_field(&options.scope)?;
+        let mut scope = Scope::parse_field(&options.scope)?;
+        validate_tenant_field(&request.tenant)?;
         let mut requirements = ReadRequirements::parse(&options)?;
         if requirements.on_lag == OnLag::Auto {
             requirements.on_lag = OnLag::Wait;
         }
         let name = Some(request.collection.as_str()).filter(|name| !name.is_empty());
         name.map(validate_collection_name).transpose()?;
+        if name.is_none() && !request.tenant.is_empty() {
+            return Err(Error::invalid_argument(
+                "a dump with tenant needs a collection",
+            ));
+        }
         let permit = Arc::clone(&self.dump_permits)
             .try_acquire_owned()
             .map_err(|_| {
@@ -220,6 +241,19 @@ impl LogNode {
         if name.is_none() && request.max_cluster_version < ClusterVersion::V4.to_number() {
             let mut tables = collections.iter().filter_map(|&id| snapshot.get_table(id));
             tables.try_for_each(|table| check_version_3_definition(table.get_collection()))?;
+        }
+        for table in collections.iter().filter_map(|&id| snapshot.get_table(id)) {
+            let collection = table.get_collection();
+            if collection.has_tenants()
+                && request.max_cluster_version < ClusterVersion::V5.to_number()
+            {
+                let message = "a collection has a tenant_attribute, which this client would lose; use \
+                               `tidegate` of release 0.5, or set max_cluster_version";
+                return Err(Error::new(ErrorCode::FailedPrecondition, message));
+            }
+            if !request.tenant.is_empty() {
+                scope = restrict_scope(scope, collection, &request.tenant)?;
+            }
         }
         if let [id] = collections[..] {
             snapshot.restrict_to_collection(id);
@@ -461,6 +495,7 @@ impl Dump {
                     .collect(),
                 vector_type: collection.settings.vector_type.to_string(),
                 text_attributes: collection.text_attributes.clone(),
+                tenant_attribute: collection.tenant_attribute.clone().unwrap_or_default(),
                 dimension: collection.settings.dimension as u32,
                 metric: collection.settings.metric.to_string(),
                 index: collection

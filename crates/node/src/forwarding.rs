@@ -148,7 +148,8 @@ impl Forwarder {
 /// The refused credentials are this node's, not the caller's.
 pub(crate) fn hide_credential_error(error: Error) -> Error {
     match error.code {
-        ErrorCode::Unauthenticated | ErrorCode::PermissionDenied => {
+        // A refusal by the caller's scope has the watermark of the catalog that decided it.
+        ErrorCode::Unauthenticated | ErrorCode::PermissionDenied if error.watermark.is_none() => {
             Error::unavailable(error.message)
         }
         _ => error,

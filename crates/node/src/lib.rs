@@ -37,9 +37,10 @@ mod sharded;
 mod space;
 mod startup;
 mod status;
+mod tenant;
 mod writes;
 
-pub use batch::{BatchFutures, BatchOutput};
+pub use batch::{BatchFutures, BatchOutput, BatchRestriction};
 pub use collection_metrics::{CollectionMetrics, RequestKind};
 pub use config::{NodeConfig, NodeRole};
 pub use counters::NodeMetrics;

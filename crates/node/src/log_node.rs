@@ -112,7 +112,10 @@ impl LogNode {
                         .request_counter
                         .record_request(&request.collection, RequestKind::Write);
                 }
-                self.execute_write(request).await
+                // Boxed as in `execute_write`.
+                wrap_result::<tidegate_proto::WriteRequest>(
+                    Box::pin(self.commit_write(request)).await,
+                )
             }
             Body::CreateCollection(request) => wrap_result::<CreateCollectionRequest>(
                 Box::pin(self.commit_creation(request)).await,

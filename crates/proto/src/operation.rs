@@ -13,6 +13,11 @@ pub trait Operation: Clone + Send + Sync + 'static {
         Ok(())
     }
 
+    /// Returns the field `tenant`, if the request has one.
+    fn get_tenant_mut(&mut self) -> Option<&mut String> {
+        None
+    }
+
     /// Wraps the request for a multiplexed stream.
     fn into_body(self) -> request::Body;
 
@@ -68,6 +73,21 @@ impl request::Body {
     }
 }
 
+macro_rules! implement_tenant_field {
+    (@field) => {
+        fn get_tenant_mut(&mut self) -> Option<&mut String> {
+            Some(&mut self.tenant)
+        }
+    };
+    (SearchRequest) => { implement_tenant_field!(@field); };
+    (BatchSearchRequest) => { implement_tenant_field!(@field); };
+    (CountRequest) => { implement_tenant_field!(@field); };
+    (ScanRequest) => { implement_tenant_field!(@field); };
+    (GetRequest) => { implement_tenant_field!(@field); };
+    (WriteRequest) => { implement_tenant_field!(@field); };
+    ($other:ident) => {};
+}
+
 macro_rules! implement_operation {
     ($request:ident as $request_variant:ident => $response:ident as $response_variant:ident $(, $options:ident)?) => {
         impl Operation for crate::$request {
@@ -77,6 +97,8 @@ macro_rules! implement_operation {
             fn merge_tokens(&mut self) -> tidegate_core::Result<()> {
                 self.$options.as_mut().map_or(Ok(()), |options| options.merge_tokens())
             })?
+
+            implement_tenant_field!($request);
 
             fn into_body(self) -> request::Body {
                 request::Body::$request_variant(self)

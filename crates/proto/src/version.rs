@@ -19,11 +19,20 @@ impl request::Body {
     /// unknown fields, so an older node would answer a different request.
     pub fn get_required_version(&self) -> ClusterVersion {
         let requires_version_5 = match self {
-            Self::Search(search) => search.min_vector_score.is_some(),
+            Self::Search(search) => search.min_vector_score.is_some() || !search.tenant.is_empty(),
             Self::BatchSearch(batch) => {
                 (batch.searches.iter()).any(|search| search.min_vector_score.is_some())
+                    || !batch.tenant.is_empty()
             }
-            Self::Write(write) => write.max_deleted_count.is_some(),
+            Self::Write(write) => {
+                write.max_deleted_count.is_some()
+                    || !write.tenant.is_empty()
+                    || (write.conditions.iter()).any(|condition| !condition.tenant.is_empty())
+            }
+            Self::Get(get) => !(get.tenant.is_empty() && get.id_tenants.is_empty()),
+            Self::Count(count) => !count.tenant.is_empty(),
+            Self::Scan(scan) => !scan.tenant.is_empty(),
+            Self::CreateCollection(creation) => !creation.tenant_attribute.is_empty(),
             Self::CreateKey(request) => (request.definition.iter()).any(|key| key.limits.is_some()),
             _ => false,
         };

@@ -23,26 +23,11 @@ impl WriteRequest {
         self.options.as_ref().map_or("", |options| &options.scope)
     }
 
-    /// Returns whether the effect of the write depends on the stored rows.
-    pub fn is_conditional(&self) -> bool {
-        self.delete_if.is_some()
-            || self.max_deleted_count.is_some()
-            || !(self.updates.is_empty()
-                && self.get_scope().is_empty()
-                && self.conditions.is_empty()
-                && self.delete_filter.is_empty())
-    }
-
     /// Returns whether the write can delete `row_count` rows or more.
     pub fn may_delete_rows(&self, row_count: usize) -> bool {
         let conditional_count = self.delete_if.as_ref().map_or(0, |delete| delete.ids.len());
         (!self.delete_filter.is_empty() || self.deletes.len() + conditional_count >= row_count)
             && (self.max_deleted_count).is_none_or(|max_count| max_count as usize >= row_count)
-    }
-
-    /// Returns whether the cost of applying the write has no small bound.
-    pub fn may_be_bulk(&self) -> bool {
-        self.upserts.len() + self.deletes.len() > 1 || self.is_conditional()
     }
 }
 

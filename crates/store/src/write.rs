@@ -216,7 +216,7 @@ impl<'a> WritePlan<'a> {
             let attributes = match find_current(&preparation.updates, index, row) {
                 Some(_) => None,
                 None => Some(compute_attributes(
-                    table.collection.id,
+                    &table.collection,
                     index,
                     update,
                     row,
@@ -431,7 +431,7 @@ pub(crate) fn check_condition(
     scope: Option<&FilterMatcher>,
 ) -> Result<()> {
     let row = table.find_live_row(condition.id);
-    scope::check_row(row, scope)?;
+    scope::check_row(table, row, scope)?;
     let actual = row.map_or(Timestamp::ZERO, |row| row.commit_timestamp);
     if actual == condition.commit_timestamp {
         return Ok(());
@@ -445,7 +445,7 @@ pub(crate) fn check_condition(
         .map(|name| format!(" of collection {}", quote(name)));
     let message = format!(
         "conditions[{index}] requires row {}{} to be {}, but it is {}",
-        quote(condition.id),
+        table.collection.quote_id(condition.id),
         collection.unwrap_or_default(),
         describe(condition.commit_timestamp),
         describe(actual),

@@ -18,6 +18,7 @@ use crate::connect_to_cluster;
 use crate::pending_writes::PendingWrites;
 use crate::progress::print_message;
 use crate::signals::{handle_signals, run_until_interrupt};
+use crate::tenants::{Target, encode_row_id};
 
 const REQUEST_TIMEOUT_MS: u32 = 20_000;
 /// Retries end before their `request_id` leaves the deduplication window.
@@ -149,25 +150,29 @@ pub(crate) async fn read_with_retries<R: ReadOperation>(
     retry_until_timeout(move || session.read(request.clone())).await
 }
 
-/// Returns the rows of `collection` with `ids`, as of every acknowledged write. `include_content`
+/// Returns the rows of `target` with the stored `ids`, as of every acknowledged write. `include_content`
 /// selects their vectors and attributes, whose records may be damaged.
 pub(crate) async fn fetch_rows(
     session: &Session,
-    collection: &str,
+    target: &Target,
     ids: &[String],
     include_content: bool,
 ) -> tidegate_core::Result<Vec<Row>> {
     let mut rows = Vec::new();
     for ids in ids.chunks(IDS_PER_REQUEST) {
+        let (tenants, ids): (Vec<_>, Vec<_>) = ids.iter().map(|id| target.split_id(id)).unzip();
+        let tenants = tenants.into_iter().filter(|_| target.has_tenants);
         let request = GetRequest {
-            collection: collection.to_owned(),
-            ids: ids.to_vec(),
+            collection: target.collection.clone(),
+            ids: ids.into_iter().map(str::to_owned).collect(),
+            id_tenants: tenants.map(str::to_owned).collect(),
             include_attributes: (!include_content).then_some(false),
             include_vectors: (!include_content).then_some(false),
             options: Some(create_strong_read_options()),
             ..GetRequest::default()
         };
-        rows.extend(read_with_retries(session, request).await?.rows);
+        let response = read_with_retries(session, request).await?;
+        rows.extend(response.rows.into_iter().map(encode_row_id));
     }
     Ok(rows)
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use tidegate_core::ClusterVersion;
 use tidegate_core::validation::validate_collection_name;
 use tidegate_proto::DumpRequest;
 
@@ -12,6 +13,7 @@ use crate::dump::{Dump, copy_messages};
 use crate::formats::{Format, create_sink};
 use crate::output::Output;
 use crate::stream::get_output_name;
+use crate::tenants::Target;
 
 /// The arguments of `tidegate export`.
 #[derive(Debug, clap::Args)]
@@ -21,6 +23,9 @@ pub struct ExportArgs {
     /// The collection to export
     #[arg(long, value_name = "NAME")]
     collection: String,
+    /// Export only this tenant's rows
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    tenant: Option<String>,
     /// The file format [default: by the file's extension, or jsonl for a stream]
     #[arg(long)]
     format: Option<Format>,
@@ -44,6 +49,8 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
     let request = DumpRequest {
         collection: args.collection.clone(),
         allow_disputed: args.allow_disputed,
+        tenant: args.tenant.clone().unwrap_or_default(),
+        max_cluster_version: ClusterVersion::CURRENT.to_number(),
         ..DumpRequest::default()
     };
     let mut dump = Dump::open(&cluster, &cluster.urls, &request)?;
@@ -53,14 +60,22 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
         .first()
         .context("the node sent no collection")?;
     let row_count = entry.row_count;
+    let source = Target {
+        collection: args.collection.clone(),
+        has_tenants: !entry.tenant_attribute.is_empty(),
+    };
     let mut sink = create_sink(format, output, [row_count, entry.dimension.into()])?;
     let describe_failure = || format!("cannot write {}", get_output_name(&args.file).display());
     copy_messages(
         reporter.create_progress_bar(row_count),
         || dump.receive_message(),
         |message| {
-            sink.write_rows(&message.decode_rows()?)
-                .with_context(describe_failure)
+            let mut rows = message.decode_rows()?;
+            // The attributes have the tenant.
+            for row in rows.iter_mut().filter(|_| source.has_tenants) {
+                row.id = source.split_id(&row.id).1.to_owned();
+            }
+            sink.write_rows(&rows).with_context(describe_failure)
         },
     )?;
     let paths = sink.finish().with_context(describe_failure)?;

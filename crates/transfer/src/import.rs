@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidegate_core::tenant::validate_tenant_attribute;
 use tidegate_core::validation::{quote, validate_collection_name};
 use tidegate_core::{CollectionSettings, Metric, VectorType};
+use tidegate_filter::parse_tenant;
 use tidegate_proto::{CreateCollectionRequest, Upsert};
 
 use crate::cluster::{Cluster, ClusterArgs, parse_settings};
@@ -19,6 +21,7 @@ use crate::progress::{create_progress_bar, print_message, report_progress};
 use crate::repeated_ids::IdSample;
 use crate::staging::clean_up_abandoned_directories;
 use crate::stream::{get_input_name, is_sequential_input};
+use crate::tenants::assign_tenant;
 use crate::upload::Uploader;
 
 /// Takes 16 MiB.
@@ -39,6 +42,12 @@ pub struct ImportArgs {
     /// The type to which a new collection rounds vectors: float32 or float16 [default: float32]
     #[arg(long, value_name = "TYPE")]
     vector_type: Option<VectorType>,
+    /// The attribute that has each row's tenant in a new collection, whose ids are then unique within a tenant
+    #[arg(long, value_name = "NAME")]
+    tenant_attribute: Option<String>,
+    /// The tenant of all rows, for a collection with a tenant attribute [default: that attribute of each row]
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
     /// Report each invalid row and continue, instead of stopping at the first
     #[arg(long)]
     skip_invalid: bool,
@@ -66,6 +75,7 @@ struct Importer<'a> {
     /// Absent in a dry run.
     cluster: Option<(&'a Cluster, Uploader<'a>)>,
     validator: VectorValidator,
+    tenant_attribute: Option<String>,
     has_collection: bool,
     row_count: u64,
     skipped_count: u64,
@@ -90,14 +100,19 @@ impl Importer<'_> {
         source
             .infer_column_types(self.validator)
             .with_context(describe_failure)?;
-        while let Some(rows) = source.read_rows().with_context(describe_failure)? {
+        while let Some(mut rows) = source.read_rows().with_context(describe_failure)? {
+            if let Some(attribute) = &self.tenant_attribute {
+                let assign = |row| assign_tenant(row, attribute, self.args.tenant.as_deref());
+                rows = Vec::from_iter(
+                    (rows.into_iter()).map(|(position, row)| (position, row.and_then(assign))),
+                );
+            }
             let mut stored_ids = HashSet::new();
-            if may_collide && let Some((cluster, _)) = &self.cluster {
-                let name = self.args.collection.as_deref().unwrap_or_default();
+            if may_collide && let Some((cluster, uploader)) = &self.cluster {
                 let valid_rows = rows.iter().flat_map(|(_, row)| row).collect();
                 stored_ids = cluster.run_until_interrupt(find_stored_ids(
                     &cluster.session,
-                    name,
+                    &uploader.target,
                     self.validator.vector_type,
                     valid_rows,
                 ))??;
@@ -158,6 +173,7 @@ impl Importer<'_> {
                 dimension: row.vector.len() as u32,
                 metric: self.validator.metric.to_string(),
                 vector_type: self.validator.vector_type.to_string(),
+                tenant_attribute: self.tenant_attribute.clone().unwrap_or_default(),
                 ..CreateCollectionRequest::default()
             })?;
         }
@@ -165,12 +181,12 @@ impl Importer<'_> {
     }
 }
 
-/// Returns the settings of the collection or alias `name` if it exists.
+/// Returns the settings and the `tenant_attribute` of the collection or alias `name` if it exists.
 fn find_settings(
     cluster: &Cluster,
     name: &str,
     args: &ImportArgs,
-) -> Result<Option<CollectionSettings>> {
+) -> Result<Option<(CollectionSettings, Option<String>)>> {
     validate_collection_name(name)?;
     let Some(collection) = cluster.list_collections()?.into_iter().find(|collection| {
         collection.name == name || collection.aliases.iter().any(|alias| alias == name)
@@ -195,7 +211,18 @@ fn find_settings(
             settings.vector_type
         );
     }
-    Ok(Some(settings))
+    let tenant_attribute = Some(collection.tenant_attribute).filter(|name| !name.is_empty());
+    if let Some(other) = &args.tenant_attribute
+        && args.tenant_attribute != tenant_attribute
+    {
+        bail!(
+            "--tenant-attribute is {}, but collection {} exists with tenant_attribute {}",
+            quote(other),
+            quote(name),
+            tenant_attribute.as_deref().map_or("none".to_owned(), quote)
+        );
+    }
+    Ok(Some((settings, tenant_attribute)))
 }
 
 /// Upserts the rows of the files into one collection. Of rows with the same id, the last one wins.
@@ -228,9 +255,19 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
     let cluster = (!args.dry_run)
         .then(|| Cluster::connect(&args.cluster))
         .transpose()?;
-    let settings = cluster
+    let (settings, tenant_attribute) = cluster
         .as_ref()
-        .map_or(Ok(None), |cluster| find_settings(cluster, name, &args))?;
+        .map_or(Ok(None), |cluster| find_settings(cluster, name, &args))?
+        .unzip();
+    let tenant_attribute = tenant_attribute.flatten().or(args.tenant_attribute.clone());
+    (tenant_attribute.as_deref()).map_or(Ok(()), validate_tenant_attribute)?;
+    if let Some(tenant) = &args.tenant {
+        parse_tenant("--tenant", tenant)?;
+        ensure!(
+            tenant_attribute.is_some() || args.dry_run,
+            "--tenant needs a collection with a tenant_attribute; --tenant-attribute sets that of a new one"
+        );
+    }
     let metric = settings.map(|settings| settings.metric).or(args.metric);
     let vector_type = settings
         .map(|settings| settings.vector_type)
@@ -246,9 +283,12 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         cluster: cluster.as_ref().map(|cluster| {
             (
                 cluster,
-                Uploader::new(cluster, name).with_allow_disputed(args.allow_disputed),
+                Uploader::new(cluster, name)
+                    .with_allow_disputed(args.allow_disputed)
+                    .with_tenants(tenant_attribute.is_some()),
             )
         }),
+        tenant_attribute,
         row_count: 0,
         skipped_count: 0,
         file_index: 0,

@@ -25,6 +25,7 @@ mod sample;
 mod signals;
 mod staging;
 mod stream;
+mod tenants;
 mod unnamed_file;
 mod upload;
 mod upload_window;

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use crate::cluster::{Cluster, write_with_retries};
 use crate::overwrite::write_rows;
 use crate::pending_writes::PendingWrites;
+use crate::tenants::Target;
 use crate::upload_window::UploadWindow;
 
 const MAX_PENDING_BATCHES: usize = 32;
@@ -30,7 +31,7 @@ struct PendingBatch {
 
 pub(crate) struct Uploader<'a> {
     cluster: &'a Cluster,
-    collection: String,
+    pub target: Target,
     upserts: Vec<Upsert>,
     batch_bytes: usize,
     /// The number of the batch being filled. The first one is 1.
@@ -52,7 +53,10 @@ impl<'a> Uploader<'a> {
     pub fn new(cluster: &'a Cluster, collection: &str) -> Self {
         Self {
             cluster,
-            collection: collection.to_owned(),
+            target: Target {
+                collection: collection.to_owned(),
+                has_tenants: false,
+            },
             upserts: Vec::new(),
             batch_bytes: 0,
             batch_number: 1,
@@ -70,6 +74,12 @@ impl<'a> Uploader<'a> {
     /// With `allow_disputed`, reads no versions, since a checksum dispute refuses that.
     pub fn with_allow_disputed(mut self, allow_disputed: bool) -> Self {
         self.is_unconditional |= allow_disputed;
+        self
+    }
+
+    /// With `has_tenants`, rows must have stored ids.
+    pub fn with_tenants(mut self, has_tenants: bool) -> Self {
+        self.target.has_tenants = has_tenants;
         self
     }
 
@@ -143,20 +153,20 @@ impl<'a> Uploader<'a> {
             .collect();
         let upserts = std::mem::take(&mut self.upserts);
         let request = WriteRequest {
-            collection: self.collection.clone(),
+            collection: self.target.collection.clone(),
             upserts,
             ..WriteRequest::default()
         };
         let (session, insert_only_type) = (self.cluster.session.clone(), self.insert_only_type);
-        let is_unconditional = self.is_unconditional;
+        let (is_unconditional, target) = (self.is_unconditional, self.target.clone());
         let response = self
             .pending_writes
             .spawn_write(&self.cluster.runtime, async move {
                 let start = Instant::now();
                 if insert_only_type.is_none() && is_unconditional {
-                    write_with_retries(session, request).await?;
+                    write_with_retries(session, target.decode_ids(request)).await?;
                 } else {
-                    write_rows(&session, request, insert_only_type).await?;
+                    write_rows(&session, &target, request, insert_only_type).await?;
                 }
                 Ok(start.elapsed())
             });

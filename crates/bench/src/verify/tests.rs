@@ -267,6 +267,7 @@ fn lost_row_violates_p1_unless_a_delete_may_have_applied() {
             fixture.send_write(create_write(1500, 1, true), None, Outcome::Unknown);
         }
         let rows = vec![Row {
+            tenant: String::new(),
             id: format_id(5),
             vector: fixture.get_vector(5, 0),
             attributes: Schema::default().format_attributes(create_write(5, 0, false).version),

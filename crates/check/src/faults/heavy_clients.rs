@@ -84,6 +84,7 @@ impl RowGroup {
         consistency: Consistency,
     ) -> Result<Option<u64>> {
         let request = CountRequest {
+            tenant: String::new(),
             collection: self.collection.into(),
             filter: self.filter.to_string(),
             options: Some(ReadOptions {

@@ -64,6 +64,7 @@ fn encode_mutation(
     match mutation {
         Mutation::Create(metric) => {
             request::Body::CreateCollection(proto::CreateCollectionRequest {
+                tenant_attribute: String::new(),
                 collection,
                 dimension: request.dimension as u32,
                 metric: format!("{metric:?}").to_lowercase(),
@@ -116,6 +117,7 @@ fn encode_mutation(
                 changes
                     .iterate_conditions()
                     .map(|(collection, key, commit_timestamp)| proto::Condition {
+                        tenant: String::new(),
                         collection: collection
                             .map(|number| request.format_other_name(number))
                             .unwrap_or_default(),
@@ -123,6 +125,7 @@ fn encode_mutation(
                         commit_timestamp,
                     });
             request::Body::Write(proto::WriteRequest {
+                tenant: String::new(),
                 read_watermark: None,
                 max_deleted_count: None,
                 collection,
@@ -176,6 +179,7 @@ fn encode_query(
                 attribute_names,
             } = encode_search(search, request.dimension);
             request::Body::Search(proto::SearchRequest {
+                tenant: String::new(),
                 collection,
                 vector,
                 k,
@@ -198,12 +202,14 @@ fn encode_query(
                 .map(|search| encode_search(search, request.dimension))
                 .collect();
             request::Body::BatchSearch(proto::BatchSearchRequest {
+                tenant: String::new(),
                 collection,
                 searches,
                 options,
             })
         }
         &Query::Count(filter) => request::Body::Count(proto::CountRequest {
+            tenant: String::new(),
             collection,
             filter: format_filter(filter),
             options,

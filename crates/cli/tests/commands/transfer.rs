@@ -11,6 +11,7 @@ mod s3_mock;
 mod signals;
 mod skipped_rows;
 mod streams;
+mod tenants;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -26,4 +26,5 @@ mod shard_copies;
 mod shards;
 mod space;
 mod status;
+mod tenants;
 mod vectors;

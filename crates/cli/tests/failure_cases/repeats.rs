@@ -31,6 +31,7 @@ pub fn create_options() -> Option<WriteOptions> {
 
 pub fn build_creation(collection: &str) -> CreateCollectionRequest {
     CreateCollectionRequest {
+        tenant_attribute: String::new(),
         vector_type: String::new(),
         text_attributes: Vec::new(),
         collection: collection.to_owned(),

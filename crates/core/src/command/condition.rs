@@ -10,7 +10,8 @@ use crate::{ClusterVersion, Timestamp};
 /// Requires a row to be at a known version.
 ///
 /// Without `collection`, its encoding is `id` and `commit_timestamp`, as at cluster version 1.
-/// Otherwise an empty string, which no valid id is, and `collection` precede them.
+/// Otherwise an empty string, which no valid id is, and `collection` precede them. With
+/// `has_foreign_tenant`, a second empty string, which no valid name is, precedes those.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Condition<'a> {
     /// The name of the row's collection, if it is not that of the command.
@@ -19,6 +20,8 @@ pub struct Condition<'a> {
     pub id: &'a str,
     /// The expected commit timestamp of the row. [`Timestamp::ZERO`] requires the row to be absent.
     pub commit_timestamp: Timestamp,
+    /// Whether `collection` is present, and `id` was translated for its [tenants](crate::tenant).
+    pub has_foreign_tenant: bool,
 }
 
 impl<'a> Condition<'a> {
@@ -31,15 +34,20 @@ impl<'a> Condition<'a> {
             collection: None,
             id,
             commit_timestamp,
+            has_foreign_tenant: false,
         }
     }
 
     /// Returns the first cluster version that has all of `conditions`.
     pub fn get_required_version(conditions: &[Self]) -> ClusterVersion {
-        match conditions.iter().any(|other| other.collection.is_some()) {
-            true => ClusterVersion::V4,
-            false => ClusterVersion::V1,
-        }
+        let versions = conditions
+            .iter()
+            .map(|condition| match condition.collection {
+                Some(_) if condition.has_foreign_tenant => ClusterVersion::V5,
+                Some(_) => ClusterVersion::V4,
+                None => ClusterVersion::V1,
+            });
+        versions.max().unwrap_or(ClusterVersion::V1)
     }
 }
 
@@ -47,6 +55,9 @@ impl Serialize for Condition<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.collection {
             None => (self.id, self.commit_timestamp).serialize(serializer),
+            Some(name) if self.has_foreign_tenant => {
+                ("", "", name, self.id, self.commit_timestamp).serialize(serializer)
+            }
             Some(name) => ("", name, self.id, self.commit_timestamp).serialize(serializer),
         }
     }
@@ -67,21 +78,26 @@ impl<'de> Visitor<'de> for ConditionVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
-        let (collection, id) = match read_field(&mut fields)? {
-            "" => (Some(read_field(&mut fields)?), read_field(&mut fields)?),
-            id => (None, id),
+        let mut read_text = || read_field::<&str, _>(&mut fields);
+        let (has_foreign_tenant, collection, id) = match read_text()? {
+            "" => match read_text()? {
+                "" => (true, Some(read_text()?), read_text()?),
+                name => (false, Some(name), read_text()?),
+            },
+            id => (false, None, id),
         };
         Ok(Condition {
             collection,
             id,
             commit_timestamp: read_field(&mut fields)?,
+            has_foreign_tenant,
         })
     }
 }
 
 impl<'de: 'a, 'a> Deserialize<'de> for Condition<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        const MAX_FIELD_COUNT: usize = 4;
+        const MAX_FIELD_COUNT: usize = 5;
         deserializer.deserialize_tuple(MAX_FIELD_COUNT, ConditionVisitor)
     }
 }

@@ -116,7 +116,7 @@ impl RowChanges<'_> {
     pub fn get_required_version(&self) -> ClusterVersion {
         let mask = self.get_field_mask();
         let condition_version = Condition::get_required_version(&self.conditions);
-        if has_later_field(mask, MAX_VERSION_4_TAG) {
+        if has_later_field(mask, MAX_VERSION_4_TAG) || condition_version == ClusterVersion::V5 {
             ClusterVersion::V5
         } else if self.has_version_1_semantics {
             let other_fields = mask & !(1 << MAX_VERSION_4_TAG);

@@ -185,6 +185,7 @@ mod tests {
                     collection: None,
                     id,
                     commit_timestamp: Timestamp(7),
+                    has_foreign_tenant: false,
                 })
                 .collect(),
             delete_filter: Some(r#"{"a":1}"#),

@@ -1,7 +1,6 @@
 //! Fuses the two rankings of a hybrid search, by the rules of [`tidegate_text::hybrid`].
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result, RowKey, Watermark};
 use tidegate_store::{Slot, TableView};
 use tidegate_text::hybrid::{MIN_SCALED_SCORE, count_fused_hits, scale_score};
@@ -22,7 +21,10 @@ pub(super) fn resolve_shard_hits(
     let scale = table.get_collection().settings.metric.into();
     let resolve_hit = |(id, score): &(String, f32)| {
         let slot = table.find_by_id(id).ok_or_else(|| {
-            let message = format!("a shard returned id {}, which this node lacks", quote(id));
+            let message = format!(
+                "a shard returned id {}, which this node lacks",
+                table.get_collection().quote_id(id)
+            );
             Error::new(ErrorCode::NotReady, message)
                 .with_watermark(Watermark(table.get_timestamp()))
                 .with_retry_after_ms(rand::random_range(RETRY_AFTER_MS))

@@ -177,6 +177,13 @@ impl ReadView {
         self.get_table().map(describe_collection)
     }
 
+    /// Returns whether the collection exists and has a `tenant_attribute`.
+    #[inline]
+    pub fn has_tenants(&self) -> bool {
+        (self.snapshot.find_table(&self.collection_name))
+            .is_some_and(|table| table.get_collection().has_tenants())
+    }
+
     /// Returns the row called `id`, if there is one.
     pub fn get_row(&self, id: &str) -> Result<Option<Row<'_>>> {
         let table = self.get_table()?;
@@ -461,7 +468,7 @@ fn validate_query<'a>(
         .ok_or_else(|| {
             let message = format!(
                 "id {} does not exist in collection {}",
-                quote(id),
+                collection.quote_id(id),
                 quote(&collection.name)
             );
             Error::new(ErrorCode::NotFound, message)

@@ -491,6 +491,7 @@ async fn a_leader_with_a_load_mismatch_reports_no_result() {
             collection: None,
             id: ROW_ID,
             commit_timestamp: Timestamp::ZERO,
+            has_foreign_tenant: false,
         }],
         ..RowChanges::default()
     }));

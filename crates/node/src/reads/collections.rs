@@ -19,6 +19,7 @@ fn build_collection(info: CollectionInfo<'_>) -> Collection {
         index: info.index_kind.to_string(),
         vector_type: info.settings.vector_type.to_string(),
         text_attributes: info.text_attributes.to_vec(),
+        tenant_attribute: info.tenant_attribute.unwrap_or_default().to_owned(),
         aliases: info.aliases.to_vec(),
     }
 }

@@ -2,9 +2,10 @@
 //! its response is encoded from hits that borrow from the view.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use futures::FutureExt;
-use tidegate_core::Result;
+use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_index::ReadView;
 use tidegate_proto::Operation;
 use tidegate_proto::wire::{BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
@@ -13,7 +14,7 @@ use tokio::sync::oneshot;
 use super::execution::{Read, resume_read, try_read};
 use crate::batch::decode_request;
 use crate::executor::{Arrival, BatchContext, Flow, Job};
-use crate::{BatchFutures, BatchOutput, Node, ResponseAccount, wrap_result};
+use crate::{BatchFutures, BatchOutput, BatchRestriction, Node, ResponseAccount, wrap_result};
 
 /// The typical size of a response with 10 hits and a token that names 16 rows.
 const RESPONSE_BYTES: usize = 1280;
@@ -21,6 +22,12 @@ const RESPONSE_BYTES: usize = 1280;
 /// A request that is executed without a future when it arrives in a frame.
 pub(crate) trait FramedSearch: ReusableMessage + Operation {
     type Read: Read<Response = Self::Response>;
+
+    /// Applies the `restriction` of the caller's key, which no subquery passes.
+    fn apply_restriction(&mut self, _restriction: &dyn BatchRestriction) -> Result<()> {
+        let message = "a subquery requires an API key without collections and without a scope";
+        Err(Error::new(ErrorCode::PermissionDenied, message))
+    }
 
     /// Validates the request, and moves its fields into the read.
     fn take_read(&mut self, node: &Node) -> Result<Self::Read>;
@@ -40,6 +47,7 @@ struct SearchJob<S> {
     node: Node,
     account: ResponseAccount,
     requests: std::vec::IntoIter<EncodedRequest>,
+    restriction: Option<Arc<dyn BatchRestriction>>,
     decoded: S,
     output: BatchOutput,
     sender: Option<oneshot::Sender<BatchOutput>>,
@@ -49,6 +57,7 @@ struct SearchJob<S> {
 pub(crate) fn start_searches<S: FramedSearch>(
     node: &Node,
     mut requests: Vec<EncodedRequest>,
+    restriction: Option<Arc<dyn BatchRestriction>>,
 ) -> BatchFutures {
     let (executor, account) = (node.get_executor(), ResponseAccount::get_current());
     let mut futures = BatchFutures::new();
@@ -69,6 +78,7 @@ pub(crate) fn start_searches<S: FramedSearch>(
             account,
             output: BatchOutput::with_capacity(job_requests.len() * RESPONSE_BYTES),
             requests: job_requests.into_iter(),
+            restriction: restriction.clone(),
             decoded: S::default(),
             sender: Some(sender),
         };
@@ -93,6 +103,9 @@ impl<S: FramedSearch> SearchJob<S> {
         context: &mut BatchContext,
     ) -> Result<()> {
         decode_request(request, &mut self.decoded)?;
+        if let Some(restriction) = &self.restriction {
+            self.decoded.apply_restriction(&**restriction)?;
+        }
         let mut read = self.decoded.take_read(&self.node)?;
         let writer = self.output.start_response(request.id);
         let respond = |read: &mut _, view: &_| S::write_response(read, view, writer);

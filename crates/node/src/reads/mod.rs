@@ -22,7 +22,9 @@ use tidegate_proto::{ReadOperation, ReadReceipt};
 
 pub(crate) use self::execution::{Read, execute_read};
 pub(crate) use self::framed::{FramedSearch, start_searches};
-pub(crate) use self::search::{Hits, answer_search, copy_hits, find_hits, select_target};
+pub(crate) use self::search::{
+    Hits, answer_search, copy_hits, find_hits, is_bulk_search, select_target,
+};
 use crate::executor::{
     Executor, Flow, ReadSchedule, ViewCache, ViewOrigin, end_interactive_time_slice,
 };

@@ -25,8 +25,10 @@ use crate::filter_memory::FilterCharge;
 use crate::gate::GateOutcome;
 use crate::node::refuse_role;
 use crate::reads::{
-    FramedSearch, Hits, Read, ResponseSize, copy_hits, find_hits, parse_filter, select_target,
+    FramedSearch, Hits, Read, ResponseSize, copy_hits, find_hits, is_bulk_search, parse_filter,
+    select_target,
 };
+use crate::tenant::TenantQuery;
 
 /// Returns the error of a node at `watermark` that cannot serve a subquery.
 pub(crate) fn build_refusal(cause: impl Into<String>, watermark: Watermark) -> Error {
@@ -119,7 +121,11 @@ impl Subquery {
     fn get_target(&self) -> ReadTarget<'_> {
         let query = &self.query;
         let needs_no_index = query.exact || self.shard.is_none();
-        select_target(&query.collection, needs_no_index, self.filter.is_some())
+        select_target(
+            &query.collection,
+            needs_no_index,
+            self.borrow_search().has_filter(),
+        )
     }
 
     /// Returns whether the rows lag behind the coordinator's membership, or are those of a fork.
@@ -192,6 +198,7 @@ impl Subquery {
                 ..SearchQuery::default()
             },
             filter: &query.filter,
+            tenant: &query.tenant,
             include_attributes: query.include_attributes,
             projection: self.projection.as_ref(),
             ..Search::default()
@@ -246,8 +253,11 @@ impl Subquery {
         if self.shard.is_none() {
             result.metric = collection.settings.metric.as_str().to_owned();
         }
+        let search = self.borrow_search();
         if query.vector.is_empty()
-            && let Some(row) = view.get_row(&query.id)?
+            && let translation = TenantQuery::new(view, search.tenant, &search.query)?
+            && let Some(id) = translation.apply_to(search.query).id
+            && let Some(row) = view.get_row(id)?
         {
             result.vector = row.vector.read().to_vec();
         }
@@ -301,7 +311,7 @@ impl Read for Subquery {
     }
 
     fn is_bulk(&self, view: &ReadView) -> bool {
-        self.is_batch_subquery() || view.is_bulk(&self.borrow_search().query)
+        self.is_batch_subquery() || is_bulk_search(self.borrow_search(), view)
     }
 
     fn build_response(&mut self, view: &ReadView) -> Result<Option<PartialResult>> {

@@ -57,15 +57,16 @@ async fn upserts_that_wait_for_shard_memory_leave_the_permits_that_deletes_need(
         }],
         ..Default::default()
     };
-    let mut upserts =
-        Vec::from_iter((0..MAX_THROTTLED_WRITES).map(|_| Box::pin(node.commit(create_request()))));
+    let mut upserts = Vec::from_iter(
+        (0..MAX_THROTTLED_WRITES).map(|_| Box::pin(node.commit_write(create_request()))),
+    );
     assert!(
         upserts
             .iter_mut()
             .all(|upsert| upsert.now_or_never().is_none())
     );
     let refusal = node
-        .commit(create_request())
+        .commit_write(create_request())
         .now_or_never()
         .unwrap()
         .unwrap_err();

@@ -5,7 +5,9 @@ mod commands;
 mod creation;
 mod framed;
 mod rounding;
+mod rows;
 mod staging;
+mod tenants;
 
 use std::time::{Duration, Instant};
 
@@ -18,11 +20,12 @@ use tidegate_core::{
     ClusterVersion, Command, Error, ErrorCode, Result, RowKey, SessionToken, Timestamp,
 };
 use tidegate_log::{Preconditions, may_grow_data};
-use tidegate_proto::{WriteOperation, WriteResponse};
-use tidegate_store::RequestState;
+use tidegate_proto::{WriteOperation, WriteRequest, WriteResponse};
+use tidegate_store::{RequestState, Snapshot};
 use tokio::time::sleep;
 
 pub(crate) use self::admission::WriteAdmission;
+use self::rows::{EncodedRows, encode_rows};
 use crate::LogNode;
 use crate::gate::GateSource;
 use crate::space::ShardMemoryReservation;
@@ -45,24 +48,14 @@ enum Backpressure {
     Indexes,
 }
 
-/// A write that can be encoded as a log command.
+/// A write of anything but rows, which can be encoded as a log command.
 pub trait LogWrite: WriteOperation {
     /// Checks everything that does not depend on stored state, and returns the encoded command.
     fn encode_command(&self, request_id: Option<[u8; 16]>) -> Result<Vec<u8>>;
 
-    /// Returns the keys of the last rows that the write upserts, for the session's token.
-    fn get_own_rows(&self) -> SmallVec<[RowKey; 2]> {
-        SmallVec::new()
-    }
-
     /// Returns what the leader must check besides the token, or `None` if it checks not even that.
     fn get_preconditions(&self) -> Option<Preconditions> {
         Some(Preconditions::default())
-    }
-
-    /// Returns whether the cost of applying the command has no small bound.
-    fn may_be_bulk(&self) -> bool {
-        false
     }
 
     /// Returns whether the command waits while the indexes are behind.
@@ -88,6 +81,33 @@ struct PreparedWrite {
 impl PreparedWrite {
     /// Checks everything about `request` that does not depend on stored state.
     fn new(request: &mut impl LogWrite, now: Instant) -> Result<Self> {
+        let preconditions = request.get_preconditions();
+        let mut write = Self::build(request, now, preconditions, |request, request_id| {
+            request.encode_command(request_id).map(EncodedRows::from)
+        })?;
+        if !request.may_affect_indexes() {
+            write.backpressure = Backpressure::Log;
+        }
+        Ok(write)
+    }
+
+    /// Does the same for a write of rows, and translates it for the catalog of `snapshot`.
+    fn from_rows(request: &mut WriteRequest, now: Instant, snapshot: &Snapshot) -> Result<Self> {
+        let preconditions = request.read_watermark.map(|watermark| Preconditions {
+            read_watermark: Some(Timestamp(watermark)),
+            ..Preconditions::default()
+        });
+        Self::build(request, now, preconditions, |request, request_id| {
+            encode_rows(request, request_id, snapshot)
+        })
+    }
+
+    fn build<W: WriteOperation>(
+        request: &mut W,
+        now: Instant,
+        preconditions: Option<Preconditions>,
+        encode: impl FnOnce(&W, Option<[u8; 16]>) -> Result<EncodedRows>,
+    ) -> Result<Self> {
         let options = request.get_options_mut();
         let sent_token = options.parse_tokens()?;
         let request_id = (!options.request_id.is_empty())
@@ -95,33 +115,33 @@ impl PreparedWrite {
             .transpose()?
             .map(|id| id.into_bytes());
         let timeout = parse_timeout(options.timeout_ms.unwrap_or(DEFAULT_WRITE_TIMEOUT_MS))?;
-        let mut preconditions = request.get_preconditions().map(Box::new);
+        let mut preconditions = preconditions.map(Box::new);
         if let Some((preconditions, token)) = preconditions.as_mut().zip(sent_token.as_ref()) {
             preconditions.require_token(token)?;
         }
-        let command = request.encode_command(request_id)?;
+        let encoded = encode(request, request_id)?;
         request.check_request_id()?;
         Ok(Self {
             preconditions: preconditions.filter(|checks| **checks != Preconditions::default()),
             deadline: now + timeout,
-            command: command.into(),
+            command: encoded.command.into(),
             unrounded_command: None,
             request_id,
             sent_token,
-            own_rows: request.get_own_rows(),
-            may_be_bulk: request.may_be_bulk(),
-            backpressure: match request.may_affect_indexes() {
-                true => Backpressure::Indexes,
-                false => Backpressure::Log,
-            },
+            own_rows: encoded.own_rows,
+            may_be_bulk: encoded.may_be_bulk,
+            backpressure: Backpressure::Indexes,
         })
     }
 }
 
 impl LogNode {
     pub(crate) async fn commit<W: LogWrite>(&self, mut request: W) -> Result<WriteResponse> {
-        let mut write = PreparedWrite::new(&mut request, Instant::now())?;
-        drop(request);
+        let write = PreparedWrite::new(&mut request, Instant::now())?;
+        self.commit_encoded(write).await
+    }
+
+    async fn commit_encoded(&self, mut write: PreparedWrite) -> Result<WriteResponse> {
         if write.command.len() > LARGE_COMMAND_BYTES {
             // The first poll may run on a thread of idle priority, which must take no lock of the log.
             tokio::task::yield_now().await;

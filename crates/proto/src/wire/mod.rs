@@ -261,6 +261,7 @@ pub struct HitRef<'a> {
     pub tiny_score: f64,
     pub vector_score: Option<f32>,
     pub text_score: Option<f32>,
+    pub tenant: &'a str,
 }
 
 impl From<&HitRef<'_>> for crate::Hit {
@@ -273,6 +274,7 @@ impl From<&HitRef<'_>> for crate::Hit {
             tiny_score: hit.tiny_score,
             vector_score: hit.vector_score,
             text_score: hit.text_score,
+            tenant: hit.tenant.to_owned(),
         }
     }
 }
@@ -360,6 +362,7 @@ fn encode_hits(hits: &[HitRef<'_>], buffer: &mut Vec<u8>) {
             if let Some(score) = &hit.text_score {
                 prost::encoding::float::encode(7, score, buffer);
             }
+            encode_text(8, hit.tenant, buffer);
         });
     }
 }

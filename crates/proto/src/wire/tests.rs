@@ -24,6 +24,7 @@ fn create_search() -> SearchRequest {
             names: vec!["title".into()],
         }),
         id: "row".into(),
+        tenant: "acme".into(),
         score_threshold: Some(0.5),
         min_vector_score: Some(0.25),
         options: Some(ReadOptions {
@@ -177,6 +178,7 @@ fn borrowed_responses_encode_like_the_generated_messages() {
             tiny_score,
             vector_score: text_score.map(|_| 0.25),
             text_score,
+            tenant: text_score.map_or("", |_| "acme"),
         });
         let mut partial = PartialResult {
             collection_id: 4,

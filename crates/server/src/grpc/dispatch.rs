@@ -78,14 +78,13 @@ pub(super) fn split_frame(
         let size_bytes = request.message.len();
         let kind = request.kind.filter(|&kind| {
             let is_authorized = || {
-                // The requests of a batch are not decoded here, so limits could not be applied.
-                caller.get_limits().is_none()
-                    && caller.get_quota().is_none()
+                // A batch does not count its requests against a quota.
+                caller.get_quota().is_none()
                     && caller
                         .authorize(OperationKind::from(kind).get_role())
                         .is_ok()
             };
-            // Nor could those of a restore.
+            // The requests of a batch are not decoded here, so the limits of a restore could not be applied.
             let may_be_restore =
                 || kind == BatchKind::Write && STAGING_FINDER.find(request.get_body()).is_some();
             // Nor could a large delete be logged.
@@ -152,7 +151,11 @@ impl RequestGroup {
             .kind
             .filter(|_| service.authenticator.is_verified(caller))
         {
-            for output in service.node.start_batch(kind, self.requests) {
+            for output in
+                service
+                    .node
+                    .start_batch(kind, self.requests, caller.get_batch_restriction())
+            {
                 let group = Arc::clone(&group);
                 let finish = move |output| group.finish_batch(kind.into(), output);
                 pending.push(output.map(finish).boxed());

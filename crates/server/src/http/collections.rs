@@ -11,7 +11,7 @@ use super::call::{Call, FromQuery, PathParameter};
 use super::error::HttpResult;
 use super::json::{BoundedList, Integer, NonEmptyString, parse_query};
 use super::openapi::{
-    CollectionName, CollectionPath, IndexKind, Metric, TextAttribute, VectorType,
+    CollectionName, CollectionPath, IndexKind, Metric, TenantAttribute, TextAttribute, VectorType,
 };
 use super::options::{
     ReadReceipt, WriteResponse, convert_all, define_read_request, define_write_request,
@@ -43,6 +43,8 @@ define_write_request! {
         /// The attributes that the text index covers.
         #[schema(value_type = Option<BTreeSet<TextAttribute>>, max_items = 32)]
         text_attributes: Option<BoundedList<String, MAX_TEXT_ATTRIBUTES>>,
+        #[schema(value_type = Option<TenantAttribute>)]
+        tenant_attribute: Option<NonEmptyString>,
     }
 }
 
@@ -111,6 +113,8 @@ struct Collection {
     index: String,
     /// The attributes that the text index covers.
     text_attributes: Vec<String>,
+    /// The attribute that has each row's tenant, or null.
+    tenant_attribute: Option<String>,
     /// The other names.
     aliases: Vec<String>,
 }
@@ -124,6 +128,7 @@ impl From<proto::Collection> for Collection {
             vector_type: collection.vector_type,
             index: collection.index,
             text_attributes: collection.text_attributes,
+            tenant_attribute: Some(collection.tenant_attribute).filter(|name| !name.is_empty()),
             aliases: collection.aliases,
         }
     }
@@ -176,6 +181,7 @@ async fn create_collection(PathParameter(collection): PathParameter, call: Call)
         metric: body.metric,
         vector_type: NonEmptyString::into_text(body.vector_type),
         text_attributes: body.text_attributes.map_or_else(Vec::new, |list| list.0),
+        tenant_attribute: NonEmptyString::into_text(body.tenant_attribute),
     };
     call.execute_body::<_, _, WriteResponse>(convert).await
 }

@@ -61,6 +61,23 @@ pub(super) struct CollectionName(String);
 #[schema(min_length = 1, max_length = 512, example = "ticket-17")]
 pub(super) struct RowId(String);
 
+/// A tenant of a collection with a `tenant_attribute`: up to 255 bytes, without U+0000, and no date-time.
+/// A key whose scope names the tenant implies it. Without either, a request covers all tenants and can name
+/// no id, except in an upsert that has the attribute. Null is refused.
+#[derive(ToSchema)]
+#[schema(min_length = 1, max_length = 255, example = "acme")]
+pub(super) struct Tenant(String);
+
+/// The top-level attribute that has each row's tenant: up to 255 bytes. It is fixed at creation.
+#[derive(ToSchema)]
+#[schema(
+    min_length = 1,
+    max_length = 255,
+    pattern = "^[^$.][^.]*$",
+    example = "tenant"
+)]
+pub(super) struct TenantAttribute(String);
+
 /// The name or nested path of an attribute with text: up to 255 bytes.
 #[derive(ToSchema)]
 #[schema(min_length = 1, max_length = 255, example = "body")]

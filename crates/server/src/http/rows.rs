@@ -8,8 +8,8 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{Integer, RawJson, StoredJson, Timestamp};
-use super::openapi::{Attributes, CollectionPath, Filter, RowId};
+use super::json::{Integer, NonEmptyString, RawJson, StoredJson, Timestamp, deserialize_present};
+use super::openapi::{Attributes, CollectionPath, Filter, RowId, Tenant};
 use super::options::{ReadReceipt, RowList, convert_all, define_read_request};
 use super::projection::IncludeAttributes;
 
@@ -22,6 +22,9 @@ pub(super) fn create_routes() -> ApiRouter {
 
 define_read_request! {
     struct GetRequest {
+        #[schema(value_type = Tenant, required = false)]
+        #[serde(default, deserialize_with = "deserialize_present")]
+        tenant: Option<NonEmptyString>,
         #[schema(value_type = Vec<RowId>, max_items = 10_000)]
         ids: RowList<String>,
         include_attributes: Option<IncludeAttributes>,
@@ -31,6 +34,10 @@ define_read_request! {
 #[derive(Serialize, ToSchema)]
 struct Row {
     id: String,
+    /// Absent unless the collection has a `tenant_attribute`.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(required = false)]
+    tenant: String,
     /// Absent in a scan whose `include_vectors` is false.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     vector: Vec<f32>,
@@ -45,6 +52,7 @@ impl From<proto::Row> for Row {
     fn from(row: proto::Row) -> Self {
         Self {
             id: row.id,
+            tenant: row.tenant,
             vector: row.vector,
             attributes: StoredJson::from_text(row.attributes),
             commit_timestamp: Timestamp(row.commit_timestamp),
@@ -77,7 +85,9 @@ async fn get(PathParameter(collection): PathParameter, call: Call) -> HttpResult
     let convert = |mut body: GetRequest| proto::GetRequest {
         options: body.take_options(),
         collection,
+        tenant: NonEmptyString::into_text(body.tenant),
         ids: body.ids.0,
+        id_tenants: Vec::new(),
         include_vectors: None,
         include_attributes: body
             .include_attributes
@@ -90,6 +100,9 @@ async fn get(PathParameter(collection): PathParameter, call: Call) -> HttpResult
 
 define_read_request! {
     struct CountRequest {
+        #[schema(value_type = Tenant, required = false)]
+        #[serde(default, deserialize_with = "deserialize_present")]
+        tenant: Option<NonEmptyString>,
         #[schema(value_type = Option<Filter>)]
         filter: Option<RawJson>,
     }
@@ -119,6 +132,7 @@ async fn count(PathParameter(collection): PathParameter, call: Call) -> HttpResu
     let convert = |mut body: CountRequest| proto::CountRequest {
         options: body.take_options(),
         collection,
+        tenant: NonEmptyString::into_text(body.tenant),
         filter: RawJson::into_text(body.filter),
     };
     call.execute_body::<_, _, CountResponse>(convert).await
@@ -126,6 +140,9 @@ async fn count(PathParameter(collection): PathParameter, call: Call) -> HttpResu
 
 define_read_request! {
     struct ScanRequest {
+        #[schema(value_type = Tenant, required = false)]
+        #[serde(default, deserialize_with = "deserialize_present")]
+        tenant: Option<NonEmptyString>,
         #[schema(value_type = Option<Filter>)]
         filter: Option<RawJson>,
         /// The most rows in the page. The default is 100.
@@ -169,6 +186,7 @@ async fn scan(PathParameter(collection): PathParameter, call: Call) -> HttpResul
     let convert = |mut body: ScanRequest| proto::ScanRequest {
         options: body.take_options(),
         collection,
+        tenant: NonEmptyString::into_text(body.tenant),
         filter: RawJson::into_text(body.filter),
         limit: body.limit.map(|limit| limit.0),
         cursor: body.cursor.unwrap_or_default(),

@@ -9,8 +9,11 @@ use utoipa_axum::routes;
 use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
-use super::json::{BoundedList, Integer, NonEmptyString, Object, RawJson, StoredJson, Timestamp};
-use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId};
+use super::json::{
+    BoundedList, Integer, NonEmptyString, Object, RawJson, StoredJson, Timestamp,
+    deserialize_present,
+};
+use super::openapi::{Attributes, CollectionPath, Component, Filter, RowId, Tenant};
 use super::options::{ReadReceipt, convert_all, define_read_request};
 use super::projection::IncludeAttributes;
 use super::vector::Vector;
@@ -37,7 +40,12 @@ macro_rules! define_search_types {
         define_read_request! {
             /// Has `text`, one of `vector` and `id`, or both.
             #[schema(example = json!({"vector": [1, 0, 0], "k": 10, "filter": {"team": "billing"}}))]
-            struct SearchRequest { $($fields)* }
+            struct SearchRequest {
+                #[schema(value_type = Tenant, required = false)]
+                #[serde(default, deserialize_with = "deserialize_present")]
+                tenant: Option<NonEmptyString>,
+                $($fields)*
+            }
         }
 
         /// One search of a batch. Has `text`, one of `vector` and `id`, or both.
@@ -118,6 +126,10 @@ macro_rules! convert_search {
 #[derive(Serialize, ToSchema)]
 struct Hit {
     id: String,
+    /// Absent unless the collection has a `tenant_attribute`.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(required = false)]
+    tenant: String,
     /// Cosine similarity, dot product or Euclidean distance. With `text`, the BM25 or fused score.
     score: f32,
     /// For `text` with `vector` or `id`: the `score` that the row has in a search without the text.
@@ -139,6 +151,7 @@ impl From<proto::Hit> for Hit {
     fn from(hit: proto::Hit) -> Self {
         Self {
             id: hit.id,
+            tenant: hit.tenant,
             score: hit.score,
             vector_score: hit.vector_score,
             text_score: hit.text_score,
@@ -170,13 +183,22 @@ impl From<proto::SearchResponse> for SearchResponse {
     params(CollectionPath), request_body = SearchRequest,
     responses((status = OK, description = "The hits", body = SearchResponse)))]
 pub(super) async fn search(PathParameter(collection): PathParameter, call: Call) -> HttpResult {
-    let convert = |mut body: SearchRequest| convert_search!(body => SearchRequest { collection, options: body.take_options(), });
+    let convert = |mut body: SearchRequest| {
+        convert_search!(body => SearchRequest {
+            collection,
+            options: body.take_options(),
+            tenant: NonEmptyString::into_text(body.tenant),
+        })
+    };
     call.execute_body::<_, _, SearchResponse>(convert).await
 }
 
 define_read_request! {
     #[schema(example = json!({"searches": [{"vector": [1, 0, 0], "k": 3}, {"vector": [0, 1, 0], "k": 3}]}))]
     struct BatchSearchRequest {
+        #[schema(value_type = Tenant, required = false)]
+        #[serde(default, deserialize_with = "deserialize_present")]
+        tenant: Option<NonEmptyString>,
         #[schema(value_type = Vec<Query>, max_items = 256)]
         searches: BoundedList<Object<Query>, MAX_BATCH_SEARCHES>,
     }
@@ -222,6 +244,7 @@ async fn search_batch(PathParameter(collection): PathParameter, call: Call) -> H
     let convert = |mut body: BatchSearchRequest| proto::BatchSearchRequest {
         options: body.take_options(),
         collection,
+        tenant: NonEmptyString::into_text(body.tenant),
         searches: convert_all(body.searches.0),
     };
     call.execute_body::<_, _, BatchSearchResponse>(convert)

@@ -9,7 +9,9 @@ use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::error::HttpResult;
 use super::json::{Integer, NonEmptyString, Object, RawJson, Timestamp, deserialize_present};
-use super::openapi::{Attributes, CollectionName, CollectionPath, Component, Filter, RowId};
+use super::openapi::{
+    Attributes, CollectionName, CollectionPath, Component, Filter, RowId, Tenant,
+};
 use super::options::{RowList, WriteResponse, convert_all, define_write_request};
 use super::vector::Vector;
 
@@ -67,6 +69,10 @@ struct Condition {
     /// The row's collection. The default is that of the write.
     #[schema(value_type = Option<CollectionName>)]
     collection: Option<NonEmptyString>,
+    /// The row's tenant. The default is that of the write.
+    #[schema(value_type = Tenant, required = false)]
+    #[serde(default, deserialize_with = "deserialize_present")]
+    tenant: Option<NonEmptyString>,
     #[schema(value_type = RowId)]
     id: String,
     commit_timestamp: Timestamp,
@@ -76,6 +82,7 @@ impl From<Object<Condition>> for proto::Condition {
     fn from(Object(condition): Object<Condition>) -> Self {
         Self {
             collection: NonEmptyString::into_text(condition.collection),
+            tenant: NonEmptyString::into_text(condition.tenant),
             id: condition.id,
             commit_timestamp: condition.commit_timestamp.0,
         }
@@ -108,6 +115,9 @@ define_write_request! {
         "request_id": "01a31b7e-5c00-7d3a-9b1e-6f0c2a4d8e57",
     }))]
     struct WriteRequest {
+        #[schema(value_type = Tenant, required = false)]
+        #[serde(default, deserialize_with = "deserialize_present")]
+        tenant: Option<NonEmptyString>,
         #[schema(value_type = Option<Vec<Upsert>>, max_items = 10_000)]
         upserts: Option<RowList<Object<Upsert>>>,
         /// Ids of rows to delete. Deleting an absent id succeeds.
@@ -143,6 +153,7 @@ pub(super) async fn write(PathParameter(collection): PathParameter, call: Call) 
         read_watermark: None,
         options: body.take_options(),
         collection,
+        tenant: NonEmptyString::into_text(body.tenant),
         upserts: convert_all(RowList::into_elements(body.upserts)),
         deletes: RowList::into_elements(body.deletes),
         updates: convert_all(RowList::into_elements(body.updates)),

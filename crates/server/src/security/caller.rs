@@ -8,7 +8,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use futures::FutureExt;
 use tidegate_core::{Error, ErrorCode, Result};
-use tidegate_node::Node;
+use tidegate_node::{BatchRestriction, Node};
 use tidegate_proto::{request, response};
 
 use super::keys::{hash_key_name, parse_bearer_key};
@@ -40,7 +40,15 @@ impl Caller {
     pub(crate) fn get_limits(&self) -> Option<&KeyLimits> {
         match self {
             Self::Configured(..) => None,
-            Self::Stored(key) => key.limits.as_ref(),
+            Self::Stored(key) => key.limits.as_deref(),
+        }
+    }
+
+    /// Returns those limits for the requests of a batch.
+    pub(crate) fn get_batch_restriction(&self) -> Option<Arc<dyn BatchRestriction>> {
+        match self {
+            Self::Configured(..) => None,
+            Self::Stored(key) => Some(key.limits.clone()?),
         }
     }
 

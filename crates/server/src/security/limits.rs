@@ -2,13 +2,16 @@
 //!
 //! The node that receives a request checks the names in it, adds the scope to each of its filters and
 //! puts the scope into its options, all of which travel with it to other nodes. The options restrict
-//! what no filter covers: `get`, the row of a search by id, text statistics, dumps and writes.
+//! what no filter covers: `get`, the row of a search by id, text statistics, dumps and writes. They
+//! also select the tenant in a collection that has tenants.
 
 use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
 use tidegate_filter::Scope;
+use tidegate_node::BatchRestriction;
 use tidegate_proto::{
-    KeyDefinition, ReadOperation, StatusResponse, WriteOperation, request, response,
+    KeyDefinition, ReadOperation, SearchRequest, StatusResponse, WriteOperation, WriteRequest,
+    request, response,
 };
 
 /// The limits of a key that has at least one.
@@ -79,11 +82,7 @@ impl KeyLimits {
     pub(super) fn restrict_request(&self, request: &mut request::Body) -> Result<()> {
         use request::Body;
         match request {
-            Body::Search(request) => {
-                request.get_options_mut().scope = self.format_scope();
-                self.restrict_filter(&mut request.filter)?;
-                self.check_name(&request.collection)
-            }
+            Body::Search(request) => self.restrict_search(request),
             Body::BatchSearch(request) => {
                 request.get_options_mut().scope = self.format_scope();
                 for search in &mut request.searches {
@@ -92,10 +91,12 @@ impl KeyLimits {
                 self.check_name(&request.collection)
             }
             Body::Count(request) => {
+                request.get_options_mut().scope = self.format_scope();
                 self.restrict_filter(&mut request.filter)?;
                 self.check_name(&request.collection)
             }
             Body::Scan(request) => {
+                request.get_options_mut().scope = self.format_scope();
                 self.restrict_filter(&mut request.filter)?;
                 self.check_name(&request.collection)
             }
@@ -103,14 +104,7 @@ impl KeyLimits {
                 request.get_options_mut().scope = self.format_scope();
                 self.check_name(&request.collection)
             }
-            Body::Write(request) => {
-                let conditions = request.conditions.iter();
-                for condition in conditions.filter(|condition| !condition.collection.is_empty()) {
-                    self.check_name(&condition.collection)?;
-                }
-                request.get_options_mut().scope = self.format_scope();
-                self.check_name(&request.collection)
-            }
+            Body::Write(request) => self.restrict_write(request),
             Body::GetCollection(request) => self.check_name(&request.collection),
             Body::GetPlacement(request) => self.check_name(&request.collection),
             Body::CreateCollection(request) => self.check_definition_change(&request.collection),
@@ -159,5 +153,22 @@ impl KeyLimits {
         status.shards.iter_mut().for_each(|copy| copy.row_count = 0);
         status.index_inserted_rows = 0;
         (status.catch_up, status.checksum, status.space_alarm) = (None, None, None);
+    }
+}
+
+impl BatchRestriction for KeyLimits {
+    fn restrict_search(&self, request: &mut SearchRequest) -> Result<()> {
+        request.get_options_mut().scope = self.format_scope();
+        self.restrict_filter(&mut request.filter)?;
+        self.check_name(&request.collection)
+    }
+
+    fn restrict_write(&self, request: &mut WriteRequest) -> Result<()> {
+        let conditions = request.conditions.iter();
+        for condition in conditions.filter(|condition| !condition.collection.is_empty()) {
+            self.check_name(&condition.collection)?;
+        }
+        request.get_options_mut().scope = self.format_scope();
+        self.check_name(&request.collection)
     }
 }

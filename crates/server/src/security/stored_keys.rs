@@ -82,7 +82,7 @@ impl KeyGenerator {
 pub(crate) struct StoredKey {
     pub(crate) name: String,
     pub(super) role: Role,
-    pub(super) limits: Option<KeyLimits>,
+    pub(super) limits: Option<Arc<KeyLimits>>,
     pub(crate) quota: Option<KeyQuota>,
     digest: Digest,
     /// When the last successful verification began, in microseconds on the boot clock.
@@ -139,7 +139,7 @@ impl KeyCache {
         let definition = definition.ok_or_else(create_invalid_key_error)?;
         let key = Arc::new(StoredKey {
             role: Role::from_name(&definition.role).ok_or_else(create_invalid_key_error)?,
-            limits: KeyLimits::parse(&definition)?,
+            limits: KeyLimits::parse(&definition)?.map(Arc::new),
             quota: (definition.limits).map(|limits| KeyQuota::new(&definition.name, limits)),
             name: definition.name,
             digest,

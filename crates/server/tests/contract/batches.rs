@@ -183,7 +183,7 @@ async fn a_further_search_in_a_frame_makes_few_allocations() {
         for _ in 0..21 {
             let mut output = Default::default();
             let allocations = allocation_counter::measure(|| {
-                let start = || node.start_batch(BatchKind::Search, requests.clone());
+                let start = || node.start_batch(BatchKind::Search, requests.clone(), None);
                 output = runtime.block_on(async { start().remove(0).await });
             });
             assert_eq!(output.error_codes, []);

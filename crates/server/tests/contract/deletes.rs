@@ -209,6 +209,7 @@ async fn the_token_of_a_refused_write_covers_the_cause() {
         collection: "notes".into(),
         deletes: vec!["0".into()],
         conditions: Vec::from_iter(is_conditional.then(|| Condition {
+            tenant: String::new(),
             collection: String::new(),
             id: "0".into(),
             commit_timestamp: 1,

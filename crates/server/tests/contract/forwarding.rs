@@ -241,6 +241,7 @@ async fn a_read_stops_on_the_log_node_when_its_caller_disconnects() {
     // More reads wait than one connection has HTTP/2 streams.
     const READ_COUNT: usize = 1100;
     let request = CountRequest {
+        tenant: String::new(),
         collection: "notes".into(),
         filter: String::new(),
         options: Some(ReadOptions {

@@ -37,7 +37,7 @@ impl User<'_> {
     }
 
     /// Repeats a request that had no effect because the node was not ready.
-    async fn send(&self, method: Method, path: &str, body: Value) -> Reply {
+    pub async fn send(&self, method: Method, path: &str, body: Value) -> Reply {
         wait_for(async || {
             let reply = self.send_once(method.clone(), path, &body).await;
             (![429, 503].contains(&reply.status)).then_some(reply)
@@ -49,12 +49,12 @@ impl User<'_> {
         self.send(Method::GET, path, Value::Null).await
     }
 
-    async fn put(&self, path: &str, mut body: Value) -> Reply {
+    pub async fn put(&self, path: &str, mut body: Value) -> Reply {
         body["timeout_ms"] = json!(120_000);
         self.send(Method::PUT, path, body).await
     }
 
-    async fn delete(&self, path: &str) -> Reply {
+    pub async fn delete(&self, path: &str) -> Reply {
         let path = format!("{path}?timeout_ms=120000");
         self.send(Method::DELETE, &path, Value::Null).await
     }
@@ -128,7 +128,9 @@ pub async fn wait_for<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> T {
 }
 
 /// Returns the result of the first call that is not retryable.
-async fn retry_call<T>(call: impl AsyncFn() -> tidegate_core::Result<T>) -> Result<T, ErrorCode> {
+pub async fn retry_call<T>(
+    call: impl AsyncFn() -> tidegate_core::Result<T>,
+) -> Result<T, ErrorCode> {
     wait_for(async || match call().await {
         Err(error) if error.code.is_retryable() => None,
         result => Some(result.map_err(|error| error.code)),

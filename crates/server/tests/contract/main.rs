@@ -22,5 +22,6 @@ mod request_ids;
 mod security;
 mod sharding;
 mod standard_services;
+mod tenants;
 mod text;
 mod token_lists;

@@ -20,6 +20,7 @@ async fn overload_workers(node: &TestNode) {
         ..Query::default()
     };
     let batch = BatchSearchRequest {
+        tenant: String::new(),
         collection: "notes".to_owned(),
         searches: vec![query; 16],
         options: None,

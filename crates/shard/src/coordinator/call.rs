@@ -378,5 +378,7 @@ impl<'a> Call<'a> {
 
 /// Returns whether every node would return `error` for the query at its watermark.
 fn is_answer(error: &Error) -> bool {
+    // A refusal of the search's `tenant` has a token, and one of this node's credentials has none.
     matches!(error.code, ErrorCode::InvalidArgument | ErrorCode::NotFound)
+        || error.code == ErrorCode::PermissionDenied && error.token.is_some()
 }

@@ -82,6 +82,8 @@ pub struct Search<'a> {
     pub query: SearchQuery<'a>,
     /// The JSON text of the query's filter, or empty.
     pub filter: &'a str,
+    /// The request's field `tenant`, for which `query` and `filter` have not been translated.
+    pub tenant: &'a str,
     /// Whether hits carry their attributes.
     pub include_attributes: bool,
     /// Those attributes, unless they are all.
@@ -93,6 +95,11 @@ pub struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
+    /// Returns whether the search has a filter once it is translated.
+    pub fn has_filter(&self) -> bool {
+        self.query.filter.is_some() || !self.tenant.is_empty()
+    }
+
     /// Returns the first round of a grouped search, and any other search unchanged.
     #[inline]
     pub fn get_first_round(self) -> Self {
@@ -113,7 +120,8 @@ impl<'a> Search<'a> {
             vector: self.query.vector,
             k: self.query.k,
             filter: self.query.filter,
-            is_exact: self.query.is_exact,
+            // The samples of other searches do not tell which shards have the rows of a tenant.
+            is_exact: self.query.is_exact || !self.tenant.is_empty(),
         }
     }
 }
@@ -152,7 +160,7 @@ pub struct SearchBatch<'a> {
 /// Returns whether `searches` is a single search of the usual cost. The caller throttles such
 /// requests, and they are hedged by their usual latency.
 pub fn is_single_unfiltered_search(searches: &[Search<'_>]) -> bool {
-    matches!(searches, [Search { query, .. }]
+    matches!(searches, [Search { query, tenant: "", .. }]
         if !query.is_exact && query.filter.is_none() && query.k <= MAX_INTERACTIVE_K)
 }
 

@@ -113,6 +113,7 @@ pub fn generate_command(random: &mut StdRng, snapshot: &Snapshot) -> Vec<u8> {
                     collection: None,
                     id: &ids[6],
                     commit_timestamp,
+                    has_foreign_tenant: false,
                 }],
                 delete_filter: random.random_bool(0.1).then_some(&team),
                 has_version_1_semantics: true,

@@ -393,6 +393,9 @@ impl State {
                     format!("conditions[{index}]: {}", cause.message),
                 )
             })?;
+            if condition.has_foreign_tenant != self.tables[key].collection.has_tenants() {
+                return Err(Error::tenant_attribute_changed());
+            }
             check_condition(index, condition, &self.tables[key], plan.get_scope())?;
         }
         Ok(())

@@ -119,7 +119,7 @@ impl State {
             is_input.then(|| {
                 format!(
                     "row {} of collection {}",
-                    quote(id),
+                    table.collection.quote_id(id),
                     quote(&table.collection.name)
                 )
             })

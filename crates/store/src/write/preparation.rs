@@ -237,14 +237,8 @@ impl Preparation {
                 estimate_match_cost(matcher.get_filter(), row_bytes)
             });
         *budget = budget.saturating_sub(cost);
-        let attributes = compute_attributes(
-            table.collection.id,
-            self.updates.len(),
-            update,
-            row,
-            filters,
-        )
-        .ok();
+        let attributes =
+            compute_attributes(&table.collection, self.updates.len(), update, row, filters).ok();
         let version = row.map(|row| row.commit_timestamp).zip(attributes);
         self.updates
             .push(version.map(|(commit_timestamp, attributes)| Derived {

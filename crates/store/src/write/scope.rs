@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidegate_core::command::RowChanges;
-use tidegate_core::validation::quote;
 use tidegate_core::{Error, ErrorCode, Result};
 
 use super::iterate_ids;
@@ -31,19 +30,23 @@ pub(super) fn check_changed_rows<'a>(
     for (index, id) in ids.enumerate() {
         let row = table.find_live_row(id);
         if find_current(&preparation.scope_results, index, row) != Some(&true) {
-            check_row(row, Some(scope))?;
+            check_row(table, row, Some(scope))?;
         }
     }
     Ok(())
 }
 
 /// Returns `PERMISSION_DENIED` if `row` exists and is outside of `scope`.
-pub(super) fn check_row(row: Option<Row<'_>>, scope: Option<&FilterMatcher>) -> Result<()> {
+pub(super) fn check_row(
+    table: &TableWriter,
+    row: Option<Row<'_>>,
+    scope: Option<&FilterMatcher>,
+) -> Result<()> {
     match row.zip(scope) {
         Some((row, scope)) if !scope.matches(row, &mut Duration::default()) => {
             let message = format!(
                 "id {} names a row outside the scope of the API key, or changes one that other scopes share",
-                quote(row.id)
+                table.collection.quote_id(row.id)
             );
             Err(Error::new(ErrorCode::PermissionDenied, message))
         }

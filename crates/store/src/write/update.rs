@@ -7,19 +7,19 @@ use serde_json::value::RawValue;
 use tidegate_core::command::{AttributeUpdate, Upsert};
 use tidegate_core::limits::MAX_ATTRIBUTES_BYTES;
 use tidegate_core::validation::{quote, validate_range};
-use tidegate_core::{ClusterVersion, CollectionId, Error, ErrorCode, Result};
+use tidegate_core::{ClusterVersion, Error, ErrorCode, Result};
 use tidegate_filter::elision::restore_long_strings;
 use tidegate_filter::json::JsonText;
 
 use super::WriteFilters;
-use crate::Row;
 use crate::damage::restore_from_peers;
 use crate::disk::{DamagedRow, try_optional_read};
 use crate::table::{StagedSlot, TableWriter};
+use crate::{Collection, Row};
 
 /// Returns the attributes of `row` after `update`, which is refused if the write deletes the row.
 pub(super) fn compute_attributes(
-    collection: CollectionId,
+    collection: &Collection,
     index: usize,
     update: &AttributeUpdate<'_>,
     row: Option<Row<'_>>,
@@ -28,7 +28,7 @@ pub(super) fn compute_attributes(
     let create_error = |cause: &str| {
         let message = format!(
             "updates[{index}].id names row {}, which {cause}",
-            quote(update.id)
+            collection.quote_id(update.id)
         );
         Error::new(ErrorCode::FailedPrecondition, message)
     };
@@ -44,7 +44,7 @@ pub(super) fn compute_attributes(
         Ok(stored) => merge(&stored),
         // The peers have applied the update, and kept only the long strings that it does not replace.
         Err(DamagedRow) => merge(row.attributes.get_elided())
-            .and_then(|elided| restore_from_peers(collection, &row, &elided))
+            .and_then(|elided| restore_from_peers(collection.id, &row, &elided))
             .or_else(|| merge(&row.attributes.read())),
     };
     let attributes = attributes.ok_or_else(|| {

@@ -209,6 +209,7 @@ fn mutated_commands_are_applied_or_refused_without_a_panic() {
             collection: None,
             id: "c",
             commit_timestamp: Timestamp::ZERO,
+            has_foreign_tenant: false,
         }],
         delete_filter: Some(r#"{"value":{"$in":[3,"x"]}}"#),
         has_version_1_semantics: true,

@@ -226,6 +226,7 @@ fn generate_command(random: &mut StdRng, model: &Model) -> Vec<u8> {
                     collection: None,
                     id: &ids[6],
                     commit_timestamp,
+                    has_foreign_tenant: false,
                 }],
                 delete_filter: random.random_bool(0.2).then_some(team.as_str()),
                 has_version_1_semantics: true,

@@ -667,6 +667,7 @@ fn a_scoped_write_changes_no_row_that_other_scopes_share() {
             collection: None,
             id: "shared",
             commit_timestamp,
+            has_foreign_tenant: false,
         });
         assert_eq!(commit_changes(changes), Ok(Some(1)));
         assert!(store.pin_latest().measure_rows(COLLECTION, &["shared"]) > 0);

@@ -38,9 +38,10 @@ use crate::stream::{get_output_name, is_stream};
 
 const BACKUP_FORMAT: FileFormat = FileFormat {
     magic: *b"TGBACKUP",
-    version: 2,
+    version: 3,
 };
-/// Version 1 has a single segment, without ids.
+/// Version 1 has a single segment, without ids. Version 2 has no collection with tenants, whose ids
+/// its readers would misread.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 
 /// The state for `--resume` is saved whenever the backup has doubled, from this size on.

@@ -45,7 +45,7 @@ pub(crate) fn check_namespaces(files: &[InputFile], args: &InputArgs) -> Result<
         let [first, second] = indexes.map(|index| inputs[index].0.with_file_name(""));
         bail!(
             "the Pinecone namespaces {} and {} both have the id {}, and a collection keeps one row for each id; \
-             import each directory with its own command and --collection",
+             import each directory with its own command, and its own --tenant or --collection",
             first.display(),
             second.display(),
             quote(&id)

@@ -82,6 +82,7 @@ fn read_clean_rows() -> Vec<Result<Upsert, String>> {
 fn export_random_rows(path: &Path, row_count: usize) -> Vec<Result<Upsert, String>> {
     let mut random = StdRng::seed_from_u64(1);
     let create_row = |index| Row {
+        tenant: String::new(),
         id: format!("\"{index}\"\n"),
         vector: (0..5)
             .map(|_| random.random::<f32>() * 10_f32.powi(random.random_range(-40..16)))

@@ -404,6 +404,7 @@ fn define_collection(
             metric: source.metric.clone(),
             vector_type: source.vector_type.clone(),
             text_attributes: source.text_attributes.clone(),
+            tenant_attribute: source.tenant_attribute.clone(),
             ..CreateCollectionRequest::default()
         })?),
         Some(previous) if previous.text_attributes != source.text_attributes => {

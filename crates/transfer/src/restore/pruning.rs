@@ -11,6 +11,7 @@ use tidegate_proto::{CountRequest, IdListing, ScanRequest, WriteRequest};
 use tidegate_store::difference::compute_fingerprint;
 
 use crate::cluster::{Cluster, create_strong_read_options};
+use crate::tenants::encode_row_id;
 
 pub(super) struct Pruner<'a> {
     cluster: &'a Cluster,
@@ -72,7 +73,7 @@ impl<'a> Pruner<'a> {
                 ..ScanRequest::default()
             })?;
             self.scanned_ids
-                .extend(page.rows.into_iter().map(|row| row.id));
+                .extend(page.rows.into_iter().map(|row| encode_row_id(row).id));
             self.cursor = Some(page.next_cursor).filter(|cursor| !cursor.is_empty());
         }
         Ok(self

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 use tidegate_core::preemption::yield_thread;
+use tidegate_core::tenant::{SEPARATOR, decode_id};
 use tidegate_core::{Result, RowKey};
 use tidegate_index::{IndexSet, ReadTarget, ReadView, SearchQuery};
 use tidegate_proto::Hit;
@@ -11,21 +12,24 @@ use tidegate_proto::wire::HitRef;
 use tidegate_shard::coordinator::Search;
 
 use crate::reads::ResponseSize;
+use crate::tenant::TenantQuery;
 
 /// The hits of one search, borrowed from its view.
 pub(crate) type Hits<'a> = SmallVec<[HitRef<'a>; 10]>;
 
-/// Runs `search` on `view`. Every search ends here, whatever carried it.
+/// Runs `search` on `view`. Every search ends here, whatever carried it. The hits have stored ids.
 pub(crate) fn find_hits<'a>(
     search: Search<'_>,
     view: &'a ReadView,
     own_rows: &[RowKey],
     size: &mut ResponseSize,
 ) -> Result<Hits<'a>> {
+    let translation = TenantQuery::new(view, search.tenant, &search.query)?;
     let found = view.search(&SearchQuery {
         own_rows,
-        ..search.query
+        ..translation.apply_to(search.query)
     })?;
+    let has_tenants = view.has_tenants();
     let mut hits = Hits::with_capacity(found.len());
     let mut long_attributes = Vec::new();
     for hit in found {
@@ -50,12 +54,29 @@ pub(crate) fn find_hits<'a>(
             tiny_score: hit.tiny_score,
             vector_score: hit.vector_score,
             text_score: hit.text_score,
+            tenant: (has_tenants.then(|| decode_id(hit.id)).flatten())
+                .map_or("", |(tenant, _)| tenant),
         });
     }
     for (index, stored) in long_attributes {
         hits[index].attributes = stored.project(search.projection);
     }
     Ok(hits)
+}
+
+/// Returns whether `search` would take too long on `view` for a thread that also serves other requests.
+pub(crate) fn is_bulk_search(search: Search<'_>, view: &ReadView) -> bool {
+    TenantQuery::new(view, search.tenant, &search.query)
+        .is_ok_and(|translation| view.is_bulk(&translation.apply_to(search.query)))
+}
+
+/// Returns the number of bytes that precede the caller's id in the stored id of a hit with `tenant`.
+#[inline]
+pub(super) fn measure_id_prefix(tenant: &str) -> usize {
+    match tenant {
+        "" => 0,
+        _ => tenant.len() + SEPARATOR.len_utf8(),
+    }
 }
 
 /// Stops early if the read is cancelled, whose output is then discarded.

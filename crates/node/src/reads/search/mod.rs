@@ -21,7 +21,7 @@ use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, TryFutureExt};
 use tidegate_core::limits::MAX_TOKEN_BYTES;
 use tidegate_core::preemption::yield_thread;
-use tidegate_core::{ClusterTerm, Result, SessionToken, Watermark};
+use tidegate_core::{ClusterTerm, ClusterVersion, Result, SessionToken, Watermark};
 use tidegate_index::ReadView;
 use tidegate_proto::wire::ResponseWriter;
 use tidegate_proto::{SearchRequest, response};
@@ -30,7 +30,8 @@ use tidegate_shard::coordinator::{
 };
 
 use self::admission::Admission;
-pub(crate) use self::hits::{Hits, copy_hits, find_hits, select_target};
+use self::hits::measure_id_prefix;
+pub(crate) use self::hits::{Hits, copy_hits, find_hits, is_bulk_search, select_target};
 use self::request::{ParsedRequest, SearchOperation};
 use super::execution::Deferral;
 use super::{
@@ -42,7 +43,7 @@ use crate::gate::{GateOutcome, ReadRequirements};
 use crate::node::{answer_read, dispatch};
 use crate::response_memory::CoordinatorCharge;
 use crate::sharded::SubquerySource;
-use crate::{IndexNode, LogNode, Node, RequestKind, wrap_result};
+use crate::{BatchRestriction, IndexNode, LogNode, Node, RequestKind, wrap_result};
 
 /// The largest batch of interactive searches that runs on an I/O thread.
 const MAX_INLINE_SEARCHES: usize = 16;
@@ -143,7 +144,7 @@ impl<R: SearchOperation> ClientSearch<R> {
         };
         let view = views.get_or_open(origin, target, is_accepted, open).ok()?;
         if view.get_collection().ok()?.id != local.get_collection_id()
-            || view.is_bulk(&searches[0].query)
+            || is_bulk_search(searches[0], view.as_ref())
             || copy.check_undisputed(&view).is_err()
         {
             return None;
@@ -188,7 +189,7 @@ impl<R: SearchOperation> ClientSearch<R> {
                 .local
                 .as_ref()
                 .map_or(search, |_| search.get_first_round());
-            let hits = find_hits(search, view, &own_rows, size)
+            let mut hits = find_hits(search, view, &own_rows, size)
                 .map_err(|error| message.name_search(index, error))?;
             if let Some(local) = &mut self.local {
                 let kth_score = hits.get(search.query.k - 1).map(|hit| hit.score);
@@ -196,6 +197,9 @@ impl<R: SearchOperation> ClientSearch<R> {
                 if !local.finish_round(kth_score, threshold, &own_rows, || copy_hits(&hits)) {
                     return Ok(false);
                 }
+            }
+            for hit in &mut hits {
+                hit.id = &hit.id[measure_id_prefix(hit.tenant)..];
             }
             emit_hits(hits);
         }
@@ -220,7 +224,10 @@ impl<R: SearchOperation> ClientSearch<R> {
         let result = match answer.result {
             Ok(results) => {
                 let mut response = message.create_response();
-                for hits in results {
+                for mut hits in results {
+                    for hit in &mut hits {
+                        hit.id.drain(..measure_id_prefix(&hit.tenant));
+                    }
                     R::push_hits(&mut response, hits);
                 }
                 Ok(response)
@@ -242,6 +249,10 @@ impl<R: SearchOperation> ClientSearch<R> {
             let reader = &node.reader;
             (&reader.coordinator, &reader.coordinated_searches, &reader.throttle)
         });
+        if searches.iter().any(|search| !search.tenant.is_empty()) {
+            // A shard of an earlier release would ignore it.
+            (node.get_cluster_version()).check_feature(ClusterVersion::V5, "tenant")?;
+        }
         let shed_search = || node.get_executor().shed_read();
         let _permit = limiter.try_acquire().ok_or_else(shed_search)?;
         let charge = CoordinatorCharge::default();
@@ -345,7 +356,7 @@ impl<R: SearchOperation> Read for ClientSearch<R> {
         // `open_local_copy` returns no view for a bulk search.
         !self.is_sharded
             && (searches.len() > MAX_INLINE_SEARCHES
-                || searches.any(|search| view.is_bulk(&search.query)))
+                || searches.any(|search| is_bulk_search(search, view)))
     }
 
     /// The plan may hold the incomplete hits of a cancelled round, so the coordinator starts again.
@@ -374,6 +385,10 @@ impl<R: SearchOperation> Read for ClientSearch<R> {
 
 impl FramedSearch for SearchRequest {
     type Read = ClientSearch<Self>;
+
+    fn apply_restriction(&mut self, restriction: &dyn BatchRestriction) -> Result<()> {
+        restriction.restrict_search(self)
+    }
 
     fn take_read(&mut self, node: &Node) -> Result<Self::Read> {
         ClientSearch::new(node, std::mem::take(self))

@@ -19,10 +19,14 @@ use super::output::{OutputFields, SearchOutput};
 use super::select_target;
 use crate::filter_memory::FilterCharge;
 use crate::reads::parse_filter;
+use crate::tenant::validate_tenant_field;
 
 /// A message that holds searches of one collection.
 pub(crate) trait SearchOperation: ReadOperation + Message {
     fn get_collection(&self) -> &str;
+
+    /// Returns the field `tenant`.
+    fn get_tenant(&self) -> &str;
 
     fn count_searches(&self) -> usize;
 
@@ -71,6 +75,7 @@ impl<R: SearchOperation> ParsedRequest<R> {
     /// Validates `message`.
     pub fn new(mut message: R) -> Result<Self> {
         validate_collection_name(message.get_collection())?;
+        validate_tenant_field(message.get_tenant())?;
         let search_count = message.count_searches();
         validate_range("number of searches", search_count, 0, MAX_BATCH_SEARCHES)?;
         let texts = (0..search_count).map(|index| message.get_search(index, None).filter);
@@ -119,6 +124,7 @@ impl<R: SearchOperation> ParsedRequest<R> {
         let filters = self.filters.iter().enumerate();
         filters.map(|(index, filter)| {
             let mut search = self.message.get_search(index, filter.as_ref());
+            search.tenant = self.message.get_tenant();
             search.query.scope = self.scope.as_deref();
             if let Some(part) = self.text_parts.get(index) {
                 search.query.text = part.text.as_ref();
@@ -136,7 +142,7 @@ impl<R: SearchOperation> ParsedRequest<R> {
     }
 
     pub fn has_filter(&self) -> bool {
-        self.filters.iter().any(Option::is_some)
+        self.filters.iter().any(Option::is_some) || !self.message.get_tenant().is_empty()
     }
 
     /// Returns the indexes that any of the searches uses.
@@ -292,6 +298,10 @@ impl SearchOperation for SearchRequest {
         &self.collection
     }
 
+    fn get_tenant(&self) -> &str {
+        &self.tenant
+    }
+
     fn count_searches(&self) -> usize {
         1
     }
@@ -324,6 +334,10 @@ impl SearchOperation for SearchRequest {
 impl SearchOperation for BatchSearchRequest {
     fn get_collection(&self) -> &str {
         &self.collection
+    }
+
+    fn get_tenant(&self) -> &str {
+        &self.tenant
     }
 
     fn count_searches(&self) -> usize {

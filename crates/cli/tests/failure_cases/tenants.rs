@@ -1,0 +1,115 @@
+//! A collection with tenants on replicas that lag, restart or lose their disk.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tidegate_check::cluster::ClusterOptions;
+use tidegate_check::faults::disk::empty_directory;
+use tidegate_check::transport::Method;
+use tidegate_check::wait::wait_until;
+use tidegate_client::proto::{Upsert, WriteOptions, WriteRequest};
+use tidegate_client::{Connection, ConnectionOptions};
+
+use crate::fixture::*;
+
+/// This many writes of 1,000 rows exceed a small log.
+const TRANSFER_WRITE_COUNT: usize = 24;
+
+/// Returns the token of the creation.
+async fn recreate_collection(client: &Client, tenant_attribute: Option<&str>) -> Result<String> {
+    client
+        .call_until_success(Method::DELETE, "", json!({}))
+        .await?;
+    let settings =
+        json!({"dimension": DIMENSION, "metric": "l2", "tenant_attribute": tenant_attribute});
+    let creation = client.call_until_success(Method::PUT, "", settings).await?;
+    Ok(creation["token"].as_str().unwrap().to_owned())
+}
+
+#[tokio::test]
+async fn a_write_through_a_lagging_node_gets_the_ids_of_the_recreated_collection() -> Result<()> {
+    let mut fixture = Fixture::start(3).await?;
+    let (leader, follower) = fixture.find_roles().await?;
+    let client = fixture.clients[leader].clone();
+    let url = &fixture.cluster.nodes[follower].description.url;
+    let connection = Connection::new(url, &ConnectionOptions::default())?;
+    // The first collection has no tenants. The store refuses the first two translations, and the node the last.
+    for (attribute, tenant) in [(Some("org"), ""), (None, ""), (Some("org"), "a")] {
+        let node = &mut fixture.cluster.nodes[follower];
+        node.inject_faults(json!({"log_delay_ms": 1000})).await?;
+        recreate_collection(&client, attribute).await?;
+        let write = WriteRequest {
+            collection: "notes".into(),
+            tenant: tenant.into(),
+            upserts: vec![Upsert {
+                id: "1".into(),
+                vector: vec![1.0; DIMENSION],
+                attributes: r#"{"org":"a"}"#.into(),
+            }],
+            options: Some(WriteOptions {
+                request_id: uuid::Uuid::now_v7().to_string(),
+                timeout_ms: Some(60_000),
+                ..WriteOptions::default()
+            }),
+            ..WriteRequest::default()
+        };
+        let written =
+            wait_until("the write to commit", async || {
+                let result = connection.call(write.clone()).await;
+                Ok(result
+                    .inspect_err(|error| assert!(!error.message.contains("tenant"), "{error}"))?)
+            })
+            .await?;
+        node.clear_faults().await?;
+        let page = fixture.clients[follower]
+            .read_locally("/scan", json!({}), &written.token)
+            .await?;
+        let row = &page["rows"][0];
+        assert_eq!(
+            (row["id"].as_str(), row["tenant"].as_str()),
+            (Some("1"), attribute.and(Some("a")))
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn tenants_survive_a_state_transfer_and_a_restart() -> Result<()> {
+    let mut fixture = Fixture::start_with(&ClusterOptions::new(BINARY, 3).with_small_log()).await?;
+    let (leader, follower) = fixture.find_roles().await?;
+    let client = fixture.clients[leader].clone();
+    fixture.cluster.kill_nodes(&[follower]).await?;
+    empty_directory(&fixture.cluster.nodes[follower].description.data_dir)?;
+    let mut token = recreate_collection(&client, Some("org")).await?;
+    let tenants = ["a".to_owned(), "b".repeat(255)];
+    let ids = Vec::from_iter((0..1000).map(|index| format!("{index:0512}")));
+    for (value, tenant) in tenants
+        .iter()
+        .cycle()
+        .take(TRANSFER_WRITE_COUNT)
+        .enumerate()
+    {
+        let create_row = |id| json!({"id": id, "vector": vec![value; DIMENSION]});
+        let write =
+            json!({"tenant": tenant, "upserts": Value::from_iter(ids.iter().map(create_row))});
+        token = client.write(write).await?.token;
+    }
+    fixture.recover().await?;
+    let log = fixture.cluster.nodes[follower].read_log();
+    assert!(
+        log.contains("transfer"),
+        "the replica did not need a state transfer:\n{log}"
+    );
+    fixture.restart_cluster().await?;
+    for client in &fixture.clients {
+        for (value, tenant) in (TRANSFER_WRITE_COUNT - 2..).zip(&tenants) {
+            let count = client
+                .read_locally("/count", json!({"tenant": tenant}), &token)
+                .await?;
+            assert_eq!(count["count"], ids.len());
+            let get = json!({"tenant": tenant, "ids": [ids[0]]});
+            let rows = client.read_locally("/get", get, &token).await?;
+            assert_eq!(rows["rows"][0]["vector"][0], value as f64);
+        }
+    }
+    Ok(())
+}
