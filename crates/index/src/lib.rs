@@ -8,7 +8,7 @@
 //! - A view shows exactly the rows that were live at its watermark. An index only proposes
 //!   candidates; visibility, filters and scores are decided from the rows.
 //! - A watermark means searchable: each row through it is in an index's main structure or in its
-//!   tail, which is scanned exactly. When the tail is full, the watermark stops.
+//!   tail, which every search scans. When the tail is full, the watermark stops.
 //! - A search returns min(k, matching rows) hits, and continues until few misses are predicted, so the mean recall
 //!   is at least 0.95 for `k` up to 100, with or without a filter.
 //! - Indexing never blocks the store, and an index that falls far behind skips superseded versions
@@ -43,6 +43,7 @@ pub mod slot_set;
 mod status;
 pub mod stopping;
 mod subset_index;
+mod tail;
 mod text;
 pub mod vector_index;
 

@@ -22,9 +22,10 @@ use crate::partial::PartialIndexes;
 use crate::partition::PartitionIndex;
 use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
 use crate::slot_set::SlotSet;
+use crate::tail::TailSketches;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
 
-/// Every search scores every row of the tail, so rows leave it in small batches.
+/// Every search visits every row of the tail, so rows leave it in small batches.
 const MIN_BATCH_ROWS: usize = 48;
 
 /// Returns an empty index.
@@ -51,6 +52,7 @@ pub(crate) struct ManagedVectorIndex {
     pub code_scans: CodeScanCalibration,
     pub partial_indexes: PartialIndexes,
     pub central_rows: CentralRows,
+    pub tail_sketches: TailSketches,
     is_training: AtomicBool,
 }
 
@@ -66,6 +68,7 @@ impl ManagedVectorIndex {
             code_scans: CodeScanCalibration::default(),
             partial_indexes: PartialIndexes::default(),
             central_rows: CentralRows::default(),
+            tail_sketches: TailSketches::default(),
             is_training: AtomicBool::new(false),
         }
     }
@@ -216,6 +219,7 @@ impl DerivedIndex for ManagedVectorIndex {
     fn get_memory_bytes(&self) -> usize {
         self.index.get().map_or(0, |index| index.get_memory_bytes())
             + self.partial_indexes.get_memory_bytes()
+            + self.tail_sketches.get_memory_bytes()
     }
 }
 

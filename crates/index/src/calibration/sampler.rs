@@ -78,12 +78,10 @@ impl SampledIndex for Sampler<'_> {
             Some(partial) => Structure::Partial(partial, sample.match_fraction),
             None => Structure::Full(None, sample.match_fraction),
         };
-        let tail = self
-            .indexes
-            .vectors
-            .backlog
-            .copy_tail(table.get_timestamp());
-        structure.search(self.indexes, &tail, rule, &mut hits);
+        // First, or else each round would count the hits in the tail as misses.
+        let backlog = &self.indexes.vectors.backlog;
+        hits.rerank(&backlog.copy_tail(table.get_timestamp()));
+        structure.search(self.indexes, &[], rule, &mut hits);
         if hits.is_scan_required {
             // On this thread, so that the scan counts towards the CPU share of calibration.
             hits.submit_range(Slot(0)..Slot(table.get_slot_count()));

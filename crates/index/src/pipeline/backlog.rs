@@ -12,8 +12,8 @@ const DISCARDED_SLOT: Slot = Slot::NONE;
 /// The most entries that [`Backlog::discard`] visits without letting the store append.
 const ENTRIES_PER_LOCK: usize = 4_096;
 
-/// A queue of slots in commit order. Its first `tail_limit` entries are the *tail*, which readers scan
-/// exactly; a row beyond the tail stops the watermark.
+/// A queue of slots in commit order. Its first `tail_limit` entries are the *tail*, which readers scan;
+/// a row beyond the tail stops the watermark.
 ///
 /// A row leaves the queue only after the main structure holds it. A reader that copies the tail
 /// first and searches the main structure second therefore sees every row at least once.
@@ -28,12 +28,19 @@ pub(crate) struct Backlog {
     floor: AtomicU64,
 }
 
+/// A queued row. Another version that reuses the slot has another position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TailRow {
+    pub slot: Slot,
+    pub position: u32,
+}
+
 #[derive(Default)]
 struct Queue {
     /// The first entry is never a discarded one, and at most half of them are.
     entries: VecDeque<Entry>,
     discarded_count: usize,
-    /// The position of the first entry. Positions count all entries ever pushed, and wrap.
+    /// The position of the first entry. No position is used twice until they wrap.
     first_position: u32,
 }
 
@@ -139,6 +146,21 @@ impl Backlog {
         self.copy_front(watermark, usize::MAX)
     }
 
+    /// Like [`Self::copy_tail`], with the position of each row.
+    pub fn copy_tail_rows(&self, watermark: Timestamp) -> Vec<TailRow> {
+        let queue = self.queue.read();
+        let end = (queue.entries).partition_point(|entry| entry.previous_timestamp < watermark);
+        let rows = queue.entries.range(..end).enumerate();
+        let mut rows = Vec::from_iter(rows.map(|(index, entry)| TailRow {
+            slot: entry.slot,
+            position: queue.first_position.wrapping_add(index as u32),
+        }));
+        if queue.discarded_count > 0 {
+            rows.retain(|row| row.slot != DISCARDED_SLOT);
+        }
+        rows
+    }
+
     /// Returns the oldest slots that were committed through `timestamp`: at most `row_count`, and
     /// the rest of the change batch that the last one belongs to.
     pub fn copy_front(&self, timestamp: Timestamp, row_count: usize) -> Vec<Slot> {
@@ -164,6 +186,7 @@ impl Backlog {
         positions.entry_count = positions.entry_count.saturating_sub(visited_count);
         if 2 * queue.discarded_count > queue.entries.len() {
             visited_count += queue.entries.len();
+            queue.first_position = (queue.first_position).wrapping_add(queue.entries.len() as u32);
             queue.entries.retain(|entry| entry.slot != DISCARDED_SLOT);
             (queue.discarded_count, positions.entry_count) = (0, 0);
         }
@@ -251,6 +274,18 @@ mod tests {
         assert_eq!(backlog.get_watermark(Timestamp::MAX), Timestamp::ZERO);
         backlog.set_floor(Timestamp(41));
         assert_eq!(backlog.get_watermark(Timestamp(40)), Timestamp::ZERO);
+    }
+
+    #[test]
+    fn a_reused_slot_has_a_new_position_after_discarded_entries_are_removed() {
+        let backlog = Backlog::new(8, Timestamp::ZERO);
+        backlog.push(&[1, 2, 3].map(Slot), Timestamp(1));
+        let old_rows = backlog.copy_tail_rows(Timestamp::MAX);
+        backlog.discard(&[2, 3].map(Slot));
+        backlog.push(&[2, 3].map(Slot), Timestamp(2));
+        let rows = backlog.copy_tail_rows(Timestamp::MAX);
+        assert!(rows.iter().map(|row| row.slot).eq([1, 2, 3].map(Slot)));
+        assert!(rows[1..].iter().all(|row| !old_rows.contains(row)));
     }
 
     #[test]

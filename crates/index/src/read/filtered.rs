@@ -13,7 +13,6 @@
 
 use tidegate_core::preemption::yield_thread;
 use tidegate_filter::Filter;
-use tidegate_store::Slot;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::match_count::{get_max_exact_match_count, has_more_matches};
@@ -23,6 +22,7 @@ use crate::attribute::{AttributeReader, Candidates, ColumnFilter};
 use crate::calibration::model::SearchRule;
 use crate::calibration::{IndexCalibration, MIN_SAMPLED_K};
 use crate::collection::CollectionIndexes;
+use crate::pipeline::backlog::TailRow;
 use crate::slot_filter::SlotFilter;
 use crate::vector_index::Reranker;
 
@@ -63,7 +63,7 @@ pub(super) struct FilteredSearch<'a> {
     pub reader: &'a AttributeReader,
     pub candidates: Candidates<'a>,
     /// The tail of the vector index.
-    pub tail: &'a [Slot],
+    pub tail: &'a [TailRow],
 }
 
 impl FilteredSearch<'_> {
@@ -292,8 +292,6 @@ impl FilteredSearch<'_> {
         index_cost: f32,
         hits: &mut TopHits<'_>,
     ) {
-        let mut tail = self.tail.to_vec();
-        allowed_slots.inspect(|filter| filter.retain_slots(&mut tail));
         let fraction = self.candidates.estimate_fraction();
         let structure = Structure::Full(allowed_slots, fraction);
         let list_length = self.candidates.get_list_length() as f32;
@@ -307,7 +305,7 @@ impl FilteredSearch<'_> {
         };
         let search = |hits: &mut TopHits<'_>| {
             let rule = &mut rule.for_search(hits.get_objective(), hits.criteria.k, true);
-            structure.search(self.indexes, &tail, rule, hits);
+            structure.search(self.indexes, self.tail, rule, hits);
         };
         let rank = hits.limit_rank(max_rank, search);
         if rank > max_rank.min(MAX_INTERACTIVE_RANK_PER_HIT * hit_count) {

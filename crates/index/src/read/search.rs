@@ -1,7 +1,6 @@
 //! Runs a search on a vector index, or chooses another way to answer it.
 
 use tidegate_kernels::MIN_ACCURATE_SQUARED_NORM;
-use tidegate_store::Slot;
 
 use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
@@ -11,6 +10,7 @@ use crate::attribute::AttributeReader;
 use crate::calibration::model::SearchRule;
 use crate::collection::CollectionIndexes;
 use crate::partial::PartialIndex;
+use crate::pipeline::backlog::TailRow;
 use crate::slot_filter::SlotFilter;
 use crate::stopping::StoppingRule;
 use crate::vector_index::{IndexQuery, Reranker};
@@ -42,11 +42,11 @@ impl Structure<'_> {
         is_tiny(distance) && is_tiny(distance * compute_factor())
     }
 
-    /// Scans `tail` and the central rows, and searches the structure until `rule` ends the search.
+    /// Scans the central rows, searches the structure until `rule` ends the search, and scans `tail`.
     pub fn search(
         self,
         indexes: &CollectionIndexes,
-        tail: &[Slot],
+        tail: &[TailRow],
         rule: &mut dyn StoppingRule,
         hits: &mut TopHits<'_>,
     ) {
@@ -61,19 +61,17 @@ impl Structure<'_> {
             allowed_slots,
             match_fraction,
         };
-        indexes.vectors.structure.central_rows.submit_rows(hits);
+        let managed = &indexes.vectors.structure;
+        managed.central_rows.submit_rows(hits);
         match index {
-            Some(index) => {
-                index.search(&query, rule, hits);
-                // Most of the tail fails the filter. The distance bound spares parsing those rows.
-                hits.rerank(tail);
-            }
-            None => {
-                hits.rerank(tail);
-                let index = indexes.vectors.structure.get_index();
-                index.search(&query, rule, hits);
-            }
+            Some(index) => index.search(&query, rule, hits),
+            None => managed.get_index().search(&query, rule, hits),
         }
+        // The distance bound spares scoring most of the tail, and parsing its attributes.
+        let bound = hits.get_precise_distance_bound();
+        let mut slots = managed.tail_sketches.select_slots(tail, criteria, bound);
+        allowed_slots.inspect(|filter| filter.retain_slots(&mut slots));
+        hits.rerank(&slots);
         hits.is_scan_required |=
             self.has_underflow(indexes, query.vector, hits.get_precise_distance_bound());
     }
@@ -106,7 +104,7 @@ impl Planner<'_> {
         let watermark = hits.criteria.table.get_timestamp();
         let filter = hits.criteria.filter;
         let tail = self.vectors.as_ref().map_or_else(Vec::new, |(indexes, _)| {
-            indexes.vectors.backlog.copy_tail(watermark)
+            indexes.vectors.backlog.copy_tail_rows(watermark)
         });
         let has_searched = self.search_own_index(&tail, hits);
         if has_searched && hits.is_complete() {
@@ -143,7 +141,7 @@ impl Planner<'_> {
     }
 
     /// Searches the index that holds exactly the matching rows, and returns whether there is one.
-    fn search_own_index(&self, tail: &[Slot], hits: &mut TopHits<'_>) -> bool {
+    fn search_own_index(&self, tail: &[TailRow], hits: &mut TopHits<'_>) -> bool {
         let Some((indexes, rule)) = &self.vectors else {
             return false;
         };
@@ -166,7 +164,7 @@ pub(super) fn search_partial_index(
     indexes: &CollectionIndexes,
     partial: &PartialIndex,
     match_fraction: f32,
-    tail: &[Slot],
+    tail: &[TailRow],
     hits: &mut TopHits<'_>,
 ) -> bool {
     partial.record_search();

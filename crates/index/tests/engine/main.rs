@@ -13,6 +13,7 @@ mod rare_searches;
 mod recall;
 mod recovery;
 mod search;
+mod tail;
 mod tenant_text;
 mod text;
 mod text_statistics;
