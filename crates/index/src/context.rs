@@ -1,24 +1,17 @@
 //! The settings and signals that all parts of one engine share.
 
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rayon::ThreadPool;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::{CollectionId, Timestamp};
-use tidegate_scheduler::WorkClass;
-use tidegate_store::disk::{DamageHandling, set_damage_handling};
 use tokio::sync::watch;
 
 use crate::SHARDED_HISTORY_DURATION;
 use crate::checkpoint::rebuilds::PendingRebuilds;
 use crate::signal::Signal;
-
-const CORES_PER_TAIL_THREAD: usize = 3;
-const MAX_TAIL_THREAD_COUNT: usize = 4;
 
 /// Settings of an [`IndexEngine`](crate::IndexEngine). The defaults suit production.
 #[derive(Clone, Debug)]
@@ -82,7 +75,6 @@ pub(crate) struct EngineContext {
     indexing_delay_micros: AtomicU64,
     is_paused: AtomicBool,
     is_stopping: AtomicBool,
-    tail_pool: OnceLock<Option<ThreadPool>>,
 }
 
 impl EngineContext {
@@ -107,25 +99,7 @@ impl EngineContext {
             indexing_delay_micros: AtomicU64::new(0),
             is_paused: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
-            tail_pool: OnceLock::new(),
         }
-    }
-
-    /// Returns a few threads with the priority of the indexer, which must be the caller. Each search scans
-    /// the tail, so a tail that only lower priorities could clear would sustain an overload.
-    pub fn get_tail_pool(&self) -> Option<&ThreadPool> {
-        let start_pool = || {
-            let thread_count = (self.options.thread_count + 1) / CORES_PER_TAIL_THREAD;
-            let thread_count =
-                (thread_count > 1).then_some(thread_count.min(MAX_TAIL_THREAD_COUNT))?;
-            let pool = WorkClass::Replication.build_thread_pool("index-tail", thread_count);
-            let pool = pool
-                .inspect_err(|error| tracing::warn!(%error, "could not start threads"))
-                .ok()?;
-            pool.broadcast(|_| set_damage_handling(DamageHandling::RecordedSubstitute));
-            Some(pool)
-        };
-        self.tail_pool.get_or_init(start_pool).as_ref()
     }
 
     /// Returns when the index of `collection` was saved, if that was after `timestamp`. The store

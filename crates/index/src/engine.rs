@@ -24,6 +24,7 @@ use crate::context::{EngineContext, EngineOptions};
 use crate::engine_state::EngineState;
 use crate::pipeline::Pipeline;
 use crate::pipeline::indexer::run_indexer;
+use crate::pipeline::pools::IndexPools;
 use crate::read::{Lag, ReadTarget, ReadView, ViewRefusal};
 use crate::status::{self, EngineStatus};
 
@@ -45,9 +46,7 @@ impl IndexEngine {
             Err(error) if tidegate_store::file::is_out_of_space(&error) => Default::default(),
             created => created.and_then(|()| read_timestamps(directory))?,
         };
-        let thread_pool =
-            WorkClass::Ingest.build_thread_pool("index-pool", options.thread_count)?;
-        thread_pool.broadcast(|_| set_damage_handling(DamageHandling::RecordedSubstitute));
+        let pools = IndexPools::start(options.thread_count)?;
         let context = Arc::new(EngineContext::new(
             options,
             directory.to_owned(),
@@ -64,7 +63,7 @@ impl IndexEngine {
             threads: Mutex::default(),
         };
         engine.spawn_thread(WorkClass::Replication, "indexer", move |state| {
-            run_indexer(state, &thread_pool)
+            run_indexer(state, &pools)
         })?;
         // No write waits for a merge, and a large one would take most of a single core from searches.
         engine.spawn_thread(WorkClass::Interactive, "index-compact", run_compactor)?;

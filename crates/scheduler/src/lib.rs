@@ -32,7 +32,8 @@ pub use self::disk::{
     run_without_disk_pacing, set_next_purge_time, yield_disk,
 };
 pub use self::monitor::{
-    is_cpu_saturated, record_interactive_requests, start_scheduler, watch_current_thread,
+    is_cpu_saturated, is_serving, record_interactive_requests, start_scheduler,
+    watch_current_thread,
 };
 pub use self::system::read_thread_cpu_time;
 pub use self::threads::{run_with_deadline, run_with_pool, yield_cpu};

@@ -26,6 +26,7 @@ static PACERS: LazyLock<PerClass<Mutex<Pacer>>> =
     LazyLock::new(|| array::from_fn(|_| Mutex::new(Pacer::new(Instant::now()))));
 static MONITOR_THREAD: OnceLock<Thread> = OnceLock::new();
 static IS_SAMPLE_REQUESTED: AtomicBool = AtomicBool::new(false);
+static IS_SERVING: AtomicBool = AtomicBool::new(false);
 static IS_SATURATED: AtomicBool = AtomicBool::new(true);
 static INTERACTIVE_REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
 static WATCHED_THREADS: Mutex<Vec<WatchedThread>> = Mutex::new(Vec::new());
@@ -61,6 +62,11 @@ pub fn watch_current_thread() {
 pub fn is_cpu_saturated() -> bool {
     request_sample();
     IS_SATURATED.load(Relaxed)
+}
+
+/// Returns whether the process has recently served enough short requests for paced work to give way.
+pub fn is_serving() -> bool {
+    IS_SERVING.load(Relaxed)
 }
 
 /// Returns the pacer of `class`, if that is paced.
@@ -195,6 +201,7 @@ impl Monitor {
             stall,
         };
         let rates = self.policy.compute_rates(self.survey.capacity, sample);
+        IS_SERVING.store(self.policy.is_serving(), Relaxed);
         for (index, pacer) in PACERS.iter().enumerate() {
             pacer.lock().set_rate(rates.map(|rates| rates[index]), now);
         }

@@ -90,6 +90,10 @@ impl Default for Policy {
 }
 
 impl Policy {
+    pub(crate) fn is_serving(&self) -> bool {
+        self.requests_per_second >= MIN_SERVING_REQUESTS_PER_SECOND
+    }
+
     /// Returns the rate of each class in cores, or `None` if they are unlimited.
     pub(crate) fn compute_rates(
         &mut self,
@@ -97,7 +101,7 @@ impl Policy {
         sample: Sample,
     ) -> Option<PerClass<f64>> {
         self.record_usage(&sample);
-        let is_serving = self.requests_per_second >= MIN_SERVING_REQUESTS_PER_SECOND;
+        let is_serving = self.is_serving();
         let usable_cores = capacity.get_usable_cores();
         let node_cores = capacity.node_cores.min(usable_cores);
         let paced_cores: f64 = self.paced_cores.iter().sum();

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rayon::ThreadPool;
-use tidegate_scheduler::WorkClass;
+use tidegate_scheduler::{WorkClass, is_serving};
 
 use super::Pipeline;
+use super::pools::IndexPools;
 use super::reclaimer::Reclaimer;
 use super::tracked_index::{BATCH_ROWS, Step, Workload};
 use crate::IndexSet;
@@ -24,7 +25,7 @@ const MIN_BULK_LOAD_ROWS: usize = 16_384;
 const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 
 /// Runs until the engine stops.
-pub(crate) fn run_indexer(engine: &EngineState, thread_pool: &ThreadPool) {
+pub(crate) fn run_indexer(engine: &EngineState, pools: &IndexPools) {
     let context = &engine.context;
     let mut reclaimer = Reclaimer::new(context);
     while !context.is_stopping() {
@@ -38,7 +39,11 @@ pub(crate) fn run_indexer(engine: &EngineState, thread_pool: &ThreadPool) {
             continue;
         }
         let delay = pipeline.feed.release_delayed_batches();
-        let workload = run_step(engine, &pipeline, &mut reclaimer, thread_pool);
+        let thread_pool = match is_serving() && pipeline.is_ready() {
+            true => &pools.serving,
+            false => &pools.bulk,
+        };
+        let workload = run_step(engine, &pipeline, &mut reclaimer, thread_pool, &pools.bulk);
         drop(pipeline);
         match (workload, delay) {
             (Workload::Due, _) => {}
@@ -51,12 +56,13 @@ pub(crate) fn run_indexer(engine: &EngineState, thread_pool: &ThreadPool) {
     }
 }
 
-/// Gives every index one batch, then reclaims expired rows.
+/// Gives every index one batch, then reclaims expired rows. Indexes that do not serve yet use `build_pool`.
 fn run_step(
     engine: &EngineState,
     pipeline: &Pipeline,
     reclaimer: &mut Reclaimer,
     thread_pool: &ThreadPool,
+    build_pool: &ThreadPool,
 ) -> Workload {
     let feed = &pipeline.feed;
     let start_time = Instant::now();
@@ -94,15 +100,14 @@ fn run_step(
                 CATCH_UP_BATCH_DURATION
             },
             thread_pool,
-            context: &engine.context,
         };
-        let advance_all = |set| {
+        let advance_all = |set, step| {
             indexes
                 .select_indexes(set)
                 .map(|index| index.advance(step).0)
                 .fold(Workload::Idle, Workload::max)
         };
-        let advance_others = || advance_all(IndexSet::SERVING - IndexSet::VECTORS);
+        let advance_others = || advance_all(IndexSet::SERVING - IndexSet::VECTORS, step);
         let advance_vectors = || indexes.vectors.advance(step);
         let (other_workload, (vector_workload, row_count)) = if is_bulk_load {
             repeat_during(thread_pool, advance_others, advance_vectors)
@@ -112,7 +117,11 @@ fn run_step(
         workload = workload.max(other_workload).max(vector_workload);
         engine.catch_up.add_indexed_rows(row_count);
         if indexes.select_indexes(!IndexSet::SERVING).next().is_some() {
-            let build_indexes = || advance_all(!IndexSet::SERVING);
+            let step = Step {
+                thread_pool: build_pool,
+                ..step
+            };
+            let build_indexes = || advance_all(!IndexSet::SERVING, step);
             let result = WorkClass::Maintenance.try_run(build_indexes);
             workload = workload.max(result.unwrap_or(Workload::Deferred));
         }
@@ -232,7 +241,7 @@ mod tests {
         });
         start_receiver.recv().unwrap();
         let mut reclaimer = Reclaimer::new(&engine.context);
-        while run_step(&engine, &pipeline, &mut reclaimer, &pool) == Workload::Due {}
+        while run_step(&engine, &pipeline, &mut reclaimer, &pool, &pool) == Workload::Due {}
         assert!(sender.send(()).is_ok(), "the indexer waited for the pool");
         for indexes in pipeline.feed.collections.load().values() {
             assert!((indexes.iter()).all(|index| index.get_backlog_row_count() < BATCH_ROWS));

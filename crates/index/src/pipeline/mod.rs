@@ -12,6 +12,7 @@ pub(crate) mod backlog;
 pub(crate) mod feed;
 pub(crate) mod history;
 pub(crate) mod indexer;
+pub(crate) mod pools;
 mod reclaimer;
 pub(crate) mod tracked_index;
 

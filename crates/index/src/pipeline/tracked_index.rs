@@ -8,13 +8,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tidegate_core::Timestamp;
-use tidegate_scheduler::{WorkClass, run_with_pool};
+use tidegate_scheduler::run_with_pool;
 use tidegate_store::{Slot, TableView};
 
 use super::backlog::Backlog;
 use crate::checkpoint::ImageFiles;
 use crate::checkpoint::parts::{ImageReader, ImageWriter};
-use crate::context::EngineContext;
 use crate::image::Part;
 use crate::slot_set::SlotSet;
 
@@ -23,16 +22,7 @@ pub(crate) const BATCH_ROWS: usize = 256;
 /// A smaller backlog is indexed after this delay, so that expired rows behind it can be reclaimed.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(500);
 /// The thread pool costs extra CPU, so it takes only batches that one thread would need this long for.
-const MAX_SERIAL_DURATION: Duration = Duration::from_millis(60);
-/// The [tail pool](EngineContext::get_tail_pool) takes a backlog from this duration, up to this many tails.
-const MAX_SERIAL_TAIL_DURATION: Duration = Duration::from_millis(10);
-const MAX_TAIL_POOL_TAIL_COUNT: usize = 2;
-/// A thread pool that was slower than one thread is not used again for this long.
-const POOL_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// It must have fallen behind by this much, because single batches also pay for a step of training.
-const MAX_POOL_DEFICIT: Duration = Duration::from_millis(300);
-/// Up to this much of the time that its earlier batches saved makes up for that.
-const MAX_POOL_SAVING: Duration = Duration::from_secs(1);
+const MAX_SERIAL_DURATION: Duration = Duration::from_millis(30);
 /// The assumed cost of a row until one batch has been timed.
 const INITIAL_ROW_DURATION: Duration = Duration::from_micros(50);
 const MIN_BATCH_LIMIT: usize = 3 * BATCH_ROWS;
@@ -124,7 +114,6 @@ pub(crate) struct Step<'a> {
     /// Batches are sized to take this long, so that one index does not starve the others.
     pub batch_duration: Duration,
     pub thread_pool: &'a ThreadPool,
-    pub context: &'a EngineContext,
 }
 
 /// A main structure, its backlog, and the record of which slots it holds.
@@ -149,32 +138,8 @@ struct IndexProgress {
     batch_limit: usize,
     /// How long one thread takes to insert a row, averaged over recent batches.
     row_duration: Duration,
-    /// How many seconds less than that the recent batches of the thread pool took in all.
-    saved_seconds: f32,
-    /// When the pool last fell too far behind.
-    pool_starved_at: Option<Instant>,
     waiting_since: Option<Instant>,
     is_maintenance_due: bool,
-}
-
-impl IndexProgress {
-    fn record_parallel_batch(&mut self, row_count: usize, duration: Duration, now: Instant) {
-        let saving = self.row_duration.as_secs_f32() * row_count as f32 - duration.as_secs_f32();
-        self.saved_seconds = (self.saved_seconds + saving).min(MAX_POOL_SAVING.as_secs_f32());
-        if self.saved_seconds < -MAX_POOL_DEFICIT.as_secs_f32() {
-            (self.saved_seconds, self.pool_starved_at) = (0.0, Some(now));
-        }
-    }
-
-    /// Returns whether the indexer's thread would clear the tail sooner than a pool of `thread_count`
-    /// threads. Searches outrank the pool and each scans the tail, so an overload that starved the
-    /// pool would sustain itself. A node that is starved itself answers too few searches to detect that.
-    fn is_pool_slower(&self, thread_count: usize, now: Instant) -> bool {
-        let is_starved = self
-            .pool_starved_at
-            .is_some_and(|time| now < time + POOL_RETRY_DELAY);
-        matches!(self.phase, Phase::Streaming) && (thread_count == 1 || is_starved)
-    }
 }
 
 #[derive(Default)]
@@ -346,49 +311,25 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             return;
         }
         let start_time = Instant::now();
-        let tail_pool = (self.needs_tail_pool(slots.len(), progress, step.thread_pool))
-            .then(|| step.context.get_tail_pool())
-            .flatten();
-        let is_parallel =
-            tail_pool.is_none() && self.is_parallel(slots.len(), progress, step.thread_pool);
+        let is_parallel = self.is_parallel(slots.len(), progress, step.thread_pool);
         let insert = |thread_pool| self.structure.insert(slots, step.table, thread_pool);
         match is_parallel {
             true => run_with_pool(step.thread_pool, || insert(Some(step.thread_pool))),
-            false => insert(tail_pool),
+            false => insert(None),
         }
         progress.indexed_slots.extend(slots.iter().copied());
         self.image.record_insertion(slots);
         progress.waiting_since = None;
         progress.is_maintenance_due = true;
         let duration = start_time.elapsed();
-        if !is_parallel && tail_pool.is_none() && slots.len() >= self.structure.get_min_batch_rows()
-        {
+        if !is_parallel && slots.len() >= self.structure.get_min_batch_rows() {
             progress.row_duration = (progress.row_duration * 3 + duration / slots.len() as u32) / 4;
-        }
-        if is_parallel {
-            progress.record_parallel_batch(slots.len(), duration, Instant::now());
         }
         if slots.len() >= MIN_BATCH_LIMIT {
             let scale = step.batch_duration.div_duration_f32(duration).min(4.0);
             progress.batch_limit =
                 ((slots.len() as f32 * scale) as usize).clamp(MIN_BATCH_LIMIT, MAX_BATCH_ROWS);
         }
-    }
-
-    /// Returns whether a batch of `row_count` rows lags, but `thread_pool` is too starved or too large for it.
-    fn needs_tail_pool(
-        &self,
-        row_count: usize,
-        progress: &IndexProgress,
-        thread_pool: &ThreadPool,
-    ) -> bool {
-        let pending_count = self.backlog.get_row_count();
-        matches!(progress.phase, Phase::Streaming)
-            && !WorkClass::Maintenance.is_current()
-            && row_count >= BATCH_ROWS
-            && progress.row_duration.mul_f32(pending_count as f32) > MAX_SERIAL_TAIL_DURATION
-            && (pending_count <= MAX_TAIL_POOL_TAIL_COUNT * self.backlog.get_tail_limit()
-                || progress.is_pool_slower(thread_pool.current_num_threads(), Instant::now()))
     }
 
     /// Returns whether a batch of `row_count` rows should use `thread_pool`.
@@ -398,7 +339,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         progress: &IndexProgress,
         thread_pool: &ThreadPool,
     ) -> bool {
-        if progress.is_pool_slower(thread_pool.current_num_threads(), Instant::now()) {
+        if matches!(progress.phase, Phase::Streaming) && thread_pool.current_num_threads() == 1 {
             return false;
         }
         let pending_count = self
@@ -458,46 +399,5 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
         }
         progress.removable_slots.shrink_to(MIN_BATCH_LIMIT);
         true
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pool_is_starved_only_once_its_slow_batches_add_up() {
-        let (mut progress, now) = (IndexProgress::default(), Instant::now());
-        progress.row_duration = Duration::from_micros(20);
-        progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
-        assert!(!progress.is_pool_slower(8, now));
-        progress.record_parallel_batch(1_000, Duration::from_millis(200), now);
-        assert!(progress.is_pool_slower(8, now));
-    }
-
-    #[test]
-    fn fast_batches_of_a_pool_pay_for_a_long_step_of_training_up_to_a_limit() {
-        let (mut progress, now) = (IndexProgress::default(), Instant::now());
-        progress.row_duration = Duration::from_micros(20);
-        progress.record_parallel_batch(1_000_000, Duration::from_secs(2), now);
-        progress.record_parallel_batch(1_000, Duration::from_millis(800), now);
-        assert!(!progress.is_pool_slower(8, now));
-        progress.record_parallel_batch(1_000, Duration::from_millis(800), now);
-        assert!(progress.is_pool_slower(8, now));
-    }
-
-    #[test]
-    fn a_tail_avoids_a_pool_of_one_thread_and_one_that_was_starved() {
-        let (mut progress, now) = (IndexProgress::default(), Instant::now());
-        assert!(progress.is_pool_slower(1, now) && !progress.is_pool_slower(2, now));
-        progress.pool_starved_at = Some(now);
-        assert!(progress.is_pool_slower(8, now + POOL_RETRY_DELAY / 2));
-        assert!(!progress.is_pool_slower(8, now + POOL_RETRY_DELAY));
-        // No search scans the rows of an index that is being built.
-        progress.phase = Phase::Building {
-            slots: SlotSet::default(),
-            floor: Timestamp::ZERO,
-        };
-        assert!(!progress.is_pool_slower(1, now));
     }
 }
