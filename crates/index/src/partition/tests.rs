@@ -320,6 +320,20 @@ fn rows_can_change_between_any_two_steps_of_training() {
 }
 
 #[test]
+fn training_is_paid_for_by_growth_and_not_by_replaced_rows() {
+    const DEBT: isize = -1_000_000;
+    let fixture = build_fixture(3_400, 3_000);
+    let (index, context) = (&fixture.index, fixture.get_context());
+    let get_budget = || index.generation.lock().state.visit_budget;
+    index.generation.lock().state.visit_budget = DEBT;
+    index.remove(&list_slots(0..200), context);
+    index.insert(&list_slots(3_000..3_200), context);
+    assert_eq!(get_budget(), DEBT);
+    index.insert(&list_slots(3_200..3_400), context);
+    assert!(get_budget() > DEBT);
+}
+
+#[test]
 fn draining_reuses_the_clustered_vectors_except_those_of_reused_slots() {
     let mut fixture = build_fixture(6_000, 0);
     fixture.index.generation.lock().state.visit_budget = isize::MIN;

@@ -46,10 +46,13 @@ const MIN_INDEX_BYTES_PER_SCRATCH_BYTE: usize = 16;
 const MIN_SCRATCH_BYTES: usize = 3 << 20;
 const SCRATCH_BYTES_PER_VALUE: usize = size_of::<f32>() + size_of::<i8>();
 
-/// Training visits up to this many entries for each inserted row, besides the steps that the engine
+/// Training visits up to this many entries for each row of growth, besides the steps that the engine
 /// asks for. Steady growth needs about 5 on average, but regions of the same age become due together.
 const VISITS_PER_ROW: isize = 6;
 const BULK_VISITS_PER_ROW: isize = 16;
+/// Inserts that replace removed rows are no growth, up to one for this many rows of the tree. If they paid,
+/// a burst of due training would multiply the cost of every write, and stop the watermark.
+const MIN_ROWS_PER_VACANCY: usize = 8;
 
 /// The training of one layer.
 #[derive(Default)]
@@ -117,9 +120,17 @@ impl Writer<'_> {
         }
     }
 
+    /// Notes the removal of `row_count` rows.
+    pub fn record_vacancies(&mut self, row_count: usize) {
+        let max_count = self.state.get_vector_count() / MIN_ROWS_PER_VACANCY;
+        self.state.vacancy_count = (self.state.vacancy_count + row_count).min(max_count);
+    }
+
     /// Does the steps of training that the insertion of `row_count` rows pays for.
     pub fn train_after_insert(&mut self, row_count: usize) {
-        self.state.visit_budget += row_count as isize
+        let replaced_count = row_count.min(self.state.vacancy_count);
+        self.state.vacancy_count -= replaced_count;
+        self.state.visit_budget += (row_count - replaced_count) as isize
             * match self.context.thread_pool {
                 Some(_) => BULK_VISITS_PER_ROW,
                 None => VISITS_PER_ROW,

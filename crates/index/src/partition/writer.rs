@@ -180,6 +180,8 @@ pub(super) struct WriterState {
     pub deferred_steps: DeferredSteps<DeferredStep>,
     /// The entries that training may visit before the next insert. Negative after a long step.
     pub visit_budget: isize,
+    /// The recently removed rows that no insert has replaced.
+    pub vacancy_count: usize,
     /// The number of vectors at the last [`Generation::review_scale`].
     pub reviewed_vector_count: usize,
 }
@@ -429,6 +431,7 @@ impl Writer<'_> {
     pub fn remove_rows(&mut self, slots: &[u32]) {
         self.record_peak_sizes();
         self.state.bulk.record_removal(slots.len());
+        self.record_vacancies(slots.len());
         self.state.layers[0].training.forget_rows(slots);
         for slots in slots.chunks(32) {
             for &slot in slots {

@@ -23,7 +23,7 @@ use super::search::Planner;
 use super::top_hits::{Criteria, TopHits};
 use crate::IndexSet;
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
-use crate::calibration::{MIN_SAMPLED_K, TableSize};
+use crate::calibration::{MAX_SAMPLED_K, MIN_SAMPLED_K, TableSize};
 use crate::collection::CollectionIndexes;
 use crate::collector::{Rank, Ranked, ScoreScale};
 use crate::grouping::Grouping;
@@ -32,7 +32,7 @@ use crate::grouping::Grouping;
 const MAX_INTERACTIVE_READ_BYTES: usize = 3 << 20;
 /// The largest product of `k`, effort and dimension for which an index search is as cheap.
 const MAX_INTERACTIVE_SEARCH_SIZE: f32 = 32_768.0;
-/// The same for a search of a cold table, or for at most 10 hits. Such ordinary searches of a large
+/// The same for a search of a cold table, or for at most 100 hits. Such ordinary searches of a large
 /// table run on workers, which delay no socket, and must not need the paced bulk threads.
 const MAX_ORDINARY_SEARCH_SIZE: f32 = 8.0 * MAX_INTERACTIVE_SEARCH_SIZE;
 const MAX_INTERACTIVE_FILTER_OPERANDS: usize = 32;
@@ -249,7 +249,7 @@ impl ReadView {
             return false;
         }
         let vectors = self.create_planner(query, table).vectors;
-        let max_size = match table.is_cold() || query.k <= MIN_SAMPLED_K {
+        let max_size = match table.is_cold() || query.k <= MAX_SAMPLED_K {
             true => MAX_ORDINARY_SEARCH_SIZE,
             false => MAX_INTERACTIVE_SEARCH_SIZE,
         };

@@ -1,0 +1,29 @@
+# Keeping the tail cheap, and the indexer ahead of the writes
+
+## Problem
+
+One 8-core replica with 3M text rows, offered 12,500 searches/s and 30,000 writes/s, refused a third of the writes. For the first 16 s it accepted all. Then its indexer fell behind and did not recover,
+the tail stayed full, and a search cost up to 1.3 ms. A profile by thread and by half second showed three causes that sustain each other.
+
+| Cause | Evidence |
+|---|---|
+| Every search scores the whole tail | 250 ns a row, so 35 to 140 µs normally and 400 to 500 µs when the tail is full |
+| A long backlog went to the pool that searches outrank | That pool ran 0.27 cores while 3.4 of its threads waited. It was left only after it had lost 0.3 to 1.3 s, and tried again a second later. |
+| Every inserted row paid for due training, and paid more with a pool: 16 entries instead of 6 | Once the pool ran, it used 1.5 cores for 10 s and indexed under 5,000 rows/s. The training was left over from the load, and became due when lists had taken 32 new entries. |
+
+## Design
+
+- **Sketches of the tail.** The first search that meets a row of over 256 dimensions stores the signs of its rotated values. A search now scans the tail last, and scores a row only if the signs cannot exclude it, at four
+  standard errors. Among 230,000 MPNet embeddings, a simulation of that test passed 1.3% of the rows.
+- **One rule for the pools.** A node that serves requests indexes on half of its cores at the indexer's priority, and any other node on all cores. That deletes the accounting of a starved pool and its seven constants.
+- **Only growth pays for training.** A row that replaces a removed one pays nothing. Training for drift runs in the steps of maintenance, which the scheduler paces.
+
+| Option | Verdict |
+|---|---|
+| Answer a search without a new token at the older watermark of the main structure | Rejected on paper. It costs nothing, but a caller without a token would no longer see its write a moment later, and a lagging index would make that window long. |
+| An int8 copy of the tail, with an exact error bound | Rejected on paper: 12 cache lines a row instead of 2 |
+| Sketch a row when it is applied | Rejected on paper. One thread applies all rows, and a load has no searches to gain from it. |
+| Threads of both priorities in one pool | Rejected on paper. A starved thread would hold its chunk. |
+
+## Gain
+
