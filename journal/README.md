@@ -54,6 +54,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The cost of a search in the serving process](decisions/indexes/search-in-process.md) (superseded)
 - [Fewer lines a search: stopping, vacancies and page walks](decisions/indexes/search-stopping.md) (superseded)
 - [One stopping rule for every k and filter](decisions/indexes/stopping-rule.md) (superseded)
+- [Keeping the tail cheap, and the indexer ahead of the writes](decisions/indexes/tail-and-lag.md)
 - [Trained lists, and a scan with no work for each list](decisions/indexes/trained-lists.md) (superseded)
 
 ## Log
@@ -124,6 +125,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Running out of memory or disk space](decisions/serving/space-alarm.md)
 - [Deleted counts, and staging costly writes](decisions/serving/staged-writes.md)
 - [API keys in the log, with collections and scopes](decisions/serving/stored-keys.md)
+- [Text rows on twelve machines](decisions/serving/twelve-machines-text.md)
 - [The full load on twelve machines](decisions/serving/twelve-machines.md)
 - [Why searches of text rows waited beside idle cores](decisions/serving/why-requests-wait.md)
 

@@ -27,3 +27,13 @@ the tail stayed full, and a search cost up to 1.3 ms. A profile by thread and by
 
 ## Gain
 
+The changes were added in this order, on 8 reserved cores of a machine whose other cores compiled. Each row is one run of 14 to 24 s on the same directory, after a restart. None carries the load: a search is bound by memory there.
+
+| Build | Writes accepted a second | Searches answered a second | Of those, on time | `NOT_READY` |
+|---|--:|--:|--:|--:|
+| Before | 19,800 | 6,960 | 5,150 | 5,900 |
+| Sketches | 19,500 | 8,740 | 6,400 | 13,200 |
+| The rule for the pools | 21,400; 16,800 | 8,020; 6,980 | 5,590; 5,010 | 7,500; 16,300 |
+| Only growth pays | **29,600** | 7,440 | 5,410 | **0** |
+
+We had blamed the starved pool, and its removal gained nothing by itself. The payment for training was the cause of the stall.
