@@ -17,6 +17,15 @@ pub enum Protocol {
     Http,
 }
 
+/// How the requests of a run with `--tenants` select their tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum TenantMode {
+    /// The field `tenant`, in a collection with a `tenant_attribute`.
+    Attribute,
+    /// A filter in a plain collection, which release 0.4 supports too.
+    Filter,
+}
+
 /// The distribution of synthetic rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Distribution {
@@ -165,9 +174,12 @@ pub struct BenchArgs {
     /// Add the attribute `text` with this many bytes of words to each row.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=60_000))]
     pub text_bytes: Option<u32>,
-    /// Divide the rows among this many tenants of uneven size, and filter each search to one.
+    /// Divide the rows among this many tenants of uneven size, and limit each search to one.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub tenants: Option<u32>,
+    /// How a request selects its tenant.
+    #[arg(long, value_enum, default_value_t = TenantMode::Attribute, requires = "tenants")]
+    pub tenant_mode: TenantMode,
     /// Seed of the synthetic rows and of new vectors.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use tidegate_client::{Client, Connection, Route};
 use tidegate_core::{ErrorCode, Metric, SessionToken};
 use tidegate_proto::{
-    Consistency, GetCollectionRequest, GetRequest, GetResponse, ListCollectionsRequest,
-    ReadOptions, StatusRequest, Upsert, WriteOptions, WriteRequest,
+    Consistency, CreateCollectionRequest, GetCollectionRequest, GetRequest, GetResponse,
+    ListCollectionsRequest, ReadOptions, StatusRequest, Upsert, WriteOptions, WriteRequest,
 };
 use uuid::Uuid;
 
@@ -36,6 +36,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct Collection {
     pub client: Client,
     pub name: String,
+    /// Whether the collection has a `tenant_attribute`.
+    pub has_tenants: bool,
     pub vectors: Arc<Vectors>,
 }
 
@@ -74,6 +76,12 @@ async fn retry_until_timeout<T, F: Future<Output = tidegate_core::Result<T>>>(
 }
 
 impl Collection {
+    /// Returns the field `tenant` of a request for `row`, which is empty without a `tenant_attribute`.
+    pub fn format_tenant(&self, row: u32) -> String {
+        let tenant = self.vectors.settings.schema.get_tenant(row);
+        (tenant.filter(|_| self.has_tenants)).map_or_else(String::new, |tenant| tenant.to_string())
+    }
+
     fn get_batch_row_count(&self) -> usize {
         let text_bytes = self.vectors.settings.schema.text_bytes.unwrap_or(0) as usize;
         BATCH_BYTES / (4 * self.vectors.get_dimension() + text_bytes + 64)
@@ -113,14 +121,15 @@ impl Collection {
             );
             session.delete_collection(&self.name).await?;
         }
-        session
-            .create_collection_with_type(
-                &self.name,
-                settings.dimension,
-                Metric::Cosine,
-                settings.schema.vector_type,
-            )
-            .await?;
+        let creation = CreateCollectionRequest {
+            collection: self.name.clone(),
+            dimension: settings.dimension,
+            metric: Metric::Cosine.to_string(),
+            vector_type: settings.schema.vector_type.to_string(),
+            tenant_attribute: if self.has_tenants { "tenant" } else { "" }.to_owned(),
+            ..CreateCollectionRequest::default()
+        };
+        session.write(creation).await?;
 
         let style =
             ProgressStyle::with_template("loading {wide_bar} {human_pos} rows, {eta} left")?;
@@ -175,7 +184,9 @@ impl Collection {
         let fetch_batch = move |batch: Vec<u32>| {
             let (collection, process) = (self.clone(), process.clone());
             tokio::spawn(async move {
+                let tenants = batch.iter().map(|&row| collection.format_tenant(row));
                 let request = GetRequest {
+                    id_tenants: tenants.take_while(|_| collection.has_tenants).collect(),
                     collection: collection.name.clone(),
                     ids: batch.iter().copied().map(format_id).collect(),
                     options: create_strong_read_options(),

@@ -32,6 +32,8 @@ struct UpsertBody<'a> {
 
 #[derive(Serialize)]
 struct WriteBody<'a> {
+    #[serde(skip_serializing_if = "str::is_empty")]
+    tenant: &'a str,
     upserts: Vec<UpsertBody<'a>>,
     deletes: &'a [String],
     request_id: String,
@@ -41,6 +43,8 @@ struct WriteBody<'a> {
 
 #[derive(Serialize)]
 struct SearchBody<'a> {
+    #[serde(skip_serializing_if = "str::is_empty")]
+    tenant: &'a str,
     vector: &'a [f32],
     k: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -178,6 +182,7 @@ impl HttpBalancer {
             })
         });
         let body = WriteBody {
+            tenant: &request.tenant,
             upserts: upserts.collect::<Result<_>>()?,
             deletes: &request.deletes,
             request_id: Uuid::now_v7().to_string(),
@@ -204,6 +209,7 @@ impl HttpBalancer {
     ) -> Result<SearchResponse> {
         let filter = (!request.filter.is_empty()).then(|| serde_json::from_str(&request.filter));
         let body = SearchBody {
+            tenant: &request.tenant,
             vector: &request.vector,
             k: request.k,
             filter: filter.transpose().map_err(convert_to_unknown)?,

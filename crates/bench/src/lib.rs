@@ -26,6 +26,6 @@ mod vectors;
 mod verify;
 mod worker;
 
-pub use args::{BenchArgs, Burst, Distribution, Part, Protocol};
+pub use args::{BenchArgs, Burst, Distribution, Part, Protocol, TenantMode};
 pub use run::run;
 use tidegate_dataset::rows;

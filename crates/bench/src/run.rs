@@ -12,7 +12,7 @@ use tidegate_core::SessionToken;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
-use crate::args::{BenchArgs, Distribution, Part, Protocol, parse_non_negative};
+use crate::args::{BenchArgs, Distribution, Part, Protocol, TenantMode, parse_non_negative};
 use crate::collection::Collection;
 use crate::dispatcher::dispatch_events;
 use crate::initial_rows::InitialRows;
@@ -33,8 +33,6 @@ const GRPC_RATE_PER_THREAD: f64 = 25_000.0;
 const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
 /// Above this dimension, a thread's rate falls in proportion.
 const BASE_DIMENSION: f64 = 300.0;
-/// At this mean, the smallest tenant still has the rows for a full response.
-const MIN_ROWS_PER_TENANT: u32 = 500;
 
 /// The collection before the timed part.
 struct InitialState {
@@ -74,12 +72,6 @@ fn create_vectors(
         (None, Distribution::Topics) => Ok(Vectors::create_synthetic(rows, dimension, seed)),
         (None, Distribution::TextLike) => Vectors::create_text_like(rows, dimension, seed),
     }?;
-    let (row_count, tenant_count) = (vectors.settings.row_count, schema.tenant_count.unwrap_or(1));
-    ensure!(
-        row_count / tenant_count >= MIN_ROWS_PER_TENANT,
-        "--tenants is {tenant_count}, but {row_count} rows allow at most {}",
-        row_count / MIN_ROWS_PER_TENANT
-    );
     vectors.settings.schema = schema;
     Ok(vectors)
 }
@@ -141,6 +133,7 @@ fn run_against_cluster(args: &BenchArgs) -> Result<Option<Report>> {
     let collection = Collection {
         client: runtime.block_on(Client::connect(&args.url, options.clone()))?,
         name: args.collection.clone(),
+        has_tenants: args.tenants.is_some() && args.tenant_mode == TenantMode::Attribute,
         vectors: Arc::new(create_vectors(
             args,
             args.rows,

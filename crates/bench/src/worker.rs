@@ -217,6 +217,7 @@ impl Worker {
         let (token, token_timestamp) = (session.token.get(), session.timestamp.get());
         let mut request = WriteRequest {
             collection: self.run.collection.name.clone(),
+            tenant: self.run.collection.format_tenant(write.version.row),
             options: Some(WriteOptions {
                 token,
                 ..WriteOptions::default()
@@ -322,7 +323,9 @@ impl Worker {
             collection: self.run.collection.name.clone(),
             vector: query.clone(),
             k: K as u32,
-            filter: tenant.map(format_tenant_filter).unwrap_or_default(),
+            tenant: self.run.collection.format_tenant(tenant_row),
+            filter: (tenant.filter(|_| !self.run.collection.has_tenants))
+                .map_or_else(String::new, format_tenant_filter),
             options: Some(ReadOptions {
                 token,
                 ..ReadOptions::default()

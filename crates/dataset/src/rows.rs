@@ -55,8 +55,15 @@ struct Attributes<'a> {
     priority: u32,
     revision: u32,
     team: &'a str,
+    #[serde(default, deserialize_with = "parse_tenant")]
     tenant: Option<u32>,
     text: Option<&'a str>,
+}
+
+/// A `tenant_attribute` needs a string.
+fn parse_tenant<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option<u32>, D::Error> {
+    let number = <&str>::deserialize(input)?.parse();
+    number.map(Some).map_err(serde::de::Error::custom)
 }
 
 impl<'a> Attributes<'a> {
@@ -124,7 +131,7 @@ impl Schema {
         } = self.get_attributes(version);
         let mut json = format!(r#"{{"priority":{priority},"revision":{revision},"team":"{team}""#);
         if let Some(tenant) = tenant {
-            json += &format!(r#","tenant":{tenant}"#);
+            json += &format!(r#","tenant":"{tenant}""#);
         }
         match text {
             Some(text) => [&json, r#","text":""#, text, r#""}"#].concat(),
@@ -151,7 +158,7 @@ pub fn format_id(row: u32) -> String {
 
 /// Returns the filter that matches the rows of `tenant`.
 pub fn format_tenant_filter(tenant: u32) -> String {
-    format!(r#"{{"tenant":{tenant}}}"#)
+    format!(r#"{{"tenant":"{tenant}"}}"#)
 }
 
 #[cfg(test)]

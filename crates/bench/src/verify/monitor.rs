@@ -15,6 +15,8 @@ use crate::rows::Version;
 use crate::schedule::Write;
 use crate::vectors::{DataSettings, Vectors, compute_cosine};
 
+/// At this mean, the smallest tenant still has the rows for a full response.
+const MIN_ROWS_PER_TENANT: u32 = 500;
 /// Bounds the memory of the deferred hits at 512 MiB.
 const MAX_SIGHTINGS: usize = 1 << 24;
 /// With this many, the growth of one stalls no worker for long.
@@ -252,7 +254,13 @@ impl Monitor {
             }
         }
         let is_ordered = response.hits.is_sorted_by(|a, b| a.score >= b.score);
-        if response.hits.len() != K || !is_ordered {
+        // The recall shows whether a short response of a small tenant lacks rows.
+        let tenant_count = self.data.schema.tenant_count;
+        let min_count = match tenant_count.map(|count| self.data.row_count / count) {
+            Some(..MIN_ROWS_PER_TENANT) => 0,
+            _ => K,
+        };
+        if !(min_count..=K).contains(&response.hits.len()) || !is_ordered {
             let scores: Vec<_> = response.hits.iter().map(|hit| hit.score).collect();
             self.report_violation(
                 "P3",

@@ -24,6 +24,8 @@ const TRAINING_ROW_COUNT: u32 = 4096;
 const SCAN_LENGTH: usize = 32;
 /// Scores that differ by less than this are tied.
 const TIE_TOLERANCE: f32 = 2e-6;
+/// Below every cosine. It ends the best scores of a tenant with fewer than `K` rows.
+const NO_SCORE: f32 = -2.0;
 /// Versions are grouped by their commit timestamp without this many low bits (about 8 s).
 const COMMIT_GROUP_SHIFT: u32 = 33;
 
@@ -63,7 +65,10 @@ pub(crate) fn compute_recalls(
         Vec::from_iter(rows.map(|row| compute_cosine(&sample.query, &row)))
     };
     let hit_scores: Vec<_> = samples.par_iter().map(score_hits).collect();
-    let find_worst = |scores: &Vec<f32>| scores.iter().copied().fold(f32::INFINITY, f32::min);
+    let find_worst = |scores: &Vec<f32>| match scores.len() {
+        ..K => NO_SCORE,
+        _ => scores.iter().copied().fold(f32::INFINITY, f32::min),
+    };
     let thresholds = Vec::from_iter(hit_scores.iter().map(find_worst));
     let scorer = BlockScorer::new(vectors, samples, &thresholds);
 
@@ -99,7 +104,10 @@ pub(crate) fn compute_recalls(
         let found = scores
             .iter()
             .filter(|&&score| score >= top[K - 1] - TIE_TOLERANCE);
-        found.take(K).count() as f64 / K as f64
+        match top.partition_point(|&score| score > NO_SCORE) {
+            0 => 1.0,
+            expected_count => found.take(expected_count).count() as f64 / expected_count as f64,
+        }
     });
     recalls.collect()
 }

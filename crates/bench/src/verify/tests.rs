@@ -360,7 +360,7 @@ fn filtered_search_is_compared_with_the_rows_of_its_tenant() {
 
     let fixture = Fixture::with_schema(schema);
     let hits = fixture.rank_rows(&query, LOAD_TIMESTAMP).into_iter();
-    let tenant_hits = hits.filter(|hit| hit.attributes.contains(r#""tenant":2"#));
+    let tenant_hits = hits.filter(|hit| hit.attributes.contains(r#""tenant":"2""#));
     response.hits = tenant_hits.skip(1).take(K).collect();
     fixture.monitor.check_search(&context, &response);
     let observations = fixture.monitor.take_observations();
@@ -368,4 +368,46 @@ fn filtered_search_is_compared_with_the_rows_of_its_tenant() {
     let history = History::new(&[&observations]);
     let samples = [&observations.samples[0]];
     assert_eq!(compute_recalls(&history, &fixture.vectors, &samples), [0.9]);
+}
+
+#[test]
+fn a_short_response_is_compared_with_all_rows_of_a_small_tenant() {
+    let schema = Schema {
+        tenant_count: Some(10_000),
+        ..Schema::default()
+    };
+    let fixture = Fixture::with_schema(schema);
+    let query = fixture.vectors.create_query(1);
+    let ranking = fixture.rank_rows(&query, LOAD_TIMESTAMP);
+    let list_hits = |tenant: u32| {
+        let member = format!(r#""tenant":"{tenant}""#);
+        Vec::from_iter(
+            (ranking.iter())
+                .filter(|hit| hit.attributes.contains(&member))
+                .cloned(),
+        )
+    };
+    let tenant = (1..10_000)
+        .find(|&tenant| list_hits(tenant).len() == 4)
+        .unwrap();
+    let context = SearchContext {
+        tenant: Some(tenant),
+        sample_second: Some(0),
+        ..create_context(&query, 0)
+    };
+    let mut response = fixture.create_response(&query, LOAD_TIMESTAMP, LOAD_TIMESTAMP);
+    for hit_count in [4, 3, 0] {
+        response.hits = list_hits(tenant)[..hit_count].to_vec();
+        fixture.monitor.check_search(&context, &response);
+    }
+    let observations = fixture.monitor.take_observations();
+    assert!(observations.violations.examples.is_empty());
+    let (history, samples) = (
+        History::new(&[&observations]),
+        Vec::from_iter(&observations.samples),
+    );
+    assert_eq!(
+        compute_recalls(&history, &fixture.vectors, &samples),
+        [1.0, 0.75, 0.0]
+    );
 }

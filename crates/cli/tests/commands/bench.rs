@@ -41,7 +41,8 @@ fn bench_checks_new_reused_and_split_runs() {
     check_report(&mut create_bench(
         "--tenants 4 --text-bytes 1000 --vector-type float16 --protocol http",
     ));
-    expect_failure(&mut create_bench("--tenants 5"), "allow at most 4");
+    check_report(&mut create_bench("--tenants 300"));
+    check_report(&mut create_bench("--tenants 4 --tenant-mode filter"));
     check_report(&mut create_bench("--protocol grpc --state state"));
     check_report(&mut create_bench("--reuse --state state"));
     check_report(&mut create_bench("--reuse --protocol http"));
