@@ -29,6 +29,8 @@ pub(crate) struct WriteLimit {
     window_command_count: usize,
     window_least_latency: Option<Duration>,
     slow_window_count: u32,
+    /// Consecutive windows that raised the limit.
+    fast_window_count: u32,
     /// Consecutive slow windows with almost nothing outstanding.
     unqueued_window_count: u32,
 }
@@ -78,9 +80,13 @@ impl WriteLimit {
         };
         if elapsed > MAX_WINDOW || least_latency <= base_latency + allowed_delay {
             (self.slow_window_count, self.unqueued_window_count) = (0, 0);
-            self.limit = self.limit.map(|limit| limit + limit / 10);
+            // A limit from a short slowdown can be far below the capacity, so its growth accelerates.
+            let growth = 0.1 * f64::from(1 << self.fast_window_count.min(3));
+            self.limit = (self.limit).map(|limit| (limit as f64 * (1.0 + growth)) as usize);
+            self.fast_window_count = self.fast_window_count.saturating_add(1);
             return;
         }
+        self.fast_window_count = 0;
         self.slow_window_count += 1;
         self.unqueued_window_count = match outstanding_count <= MIN_LIMIT {
             true => self.unqueued_window_count + 1,
@@ -159,6 +165,15 @@ mod tests {
         let is_stalled = |now_ms| (2_000..2_900).contains(&now_ms);
         let outcome = simulate(30, 0, |now_ms| {
             (if is_stalled(now_ms) { 0 } else { 300 }, 10)
+        });
+        assert_eq!(outcome.refused_count, 0);
+    }
+
+    #[test]
+    fn refusals_end_soon_after_a_short_overload() {
+        let is_slow = |now_ms| (2_000..2_700).contains(&now_ms);
+        let outcome = simulate(30, 3_500, |now_ms| {
+            (if is_slow(now_ms) { 3 } else { 300 }, 20)
         });
         assert_eq!(outcome.refused_count, 0);
     }
