@@ -265,6 +265,7 @@ impl StoreWriter {
     pub fn write_checkpoint(&mut self, log_state: Vec<u8>) -> Result<Arc<Checkpoint>, StoreError> {
         let (sender, receiver) = mpsc::channel();
         self.start_checkpoint(log_state, move |result| drop(sender.send(result)));
+        self.checkpointer.iter().for_each(Checkpointer::end_pacing);
         receiver.recv().unwrap_or(Err(StoreError::Cancelled))
     }
 

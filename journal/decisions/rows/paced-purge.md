@@ -51,4 +51,4 @@ Checkpoints already flush every 1 MiB, and the p99 of writes was 22 to 30 ms. On
 With the node's writes limited by a `blkio` cgroup, the bursts appear. At 250 MiB/s, 0.4.0 had flushes of up to 342 ms on the text workload, and refused 12% of the writes, on a busy machine.
 At 200 MiB/s, this build had a p99 of 54 to 77 ms on the 256-dimensional rows, during the purge and after it. A checkpoint writes at the disk's full speed, which probably exhausts each time slice of the limit.
 On a newly loaded node with that limit, the windows of a periodic purge had 112 and 69 ms in 0.4.0, and 35, 56, 32 and 49 ms in this build; one run each, and the second had 223 ms later, when the load generator stalled too.
-Whether those machines had such a limit is unknown. Spreading a checkpoint over its interval would help there, but it holds the lock that the purge needs, so that was not built.
+Whether those machines had such a limit is unknown. Spreading a checkpoint over its interval would help there, but it holds the lock that the purge needs, so that was [built later](checkpoint-pacing.md).

@@ -10,7 +10,8 @@
 //! new files are durable, and old files are removed only after that.
 //!
 //! Below cluster version 4, segments hold whole rows. Checkpoints convert them after the upgrade.
-//! Writes are synchronized every 1 MiB, so that the log's `fsync` never queues behind much data.
+//! Writes are synchronized at least every 1 MiB, and those of records are [paced](job_control), so
+//! that the log's `fsync` never queues behind much data.
 //! `docs/internals/storage.md` lists the files.
 
 mod block_loader;
@@ -20,6 +21,7 @@ mod entry;
 mod erasure;
 mod installation;
 mod inventory;
+mod job_control;
 mod load;
 pub(crate) mod manifest;
 mod purge;
@@ -37,16 +39,17 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use directory::CheckpointDirectory;
 use erasure::finish_erasure;
 use installation::{StagedCheckpoint, StagingCopy};
+use job_control::JobControl;
 pub use load::LoadProgress;
 use load::{load_checkpoint, load_verified_checkpoint};
 use manifest::{FileKind, Manifest};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 pub(crate) use purge::StorageHandle;
 use save::SavedState;
 use stored_sizes::StoredSizes;
@@ -132,21 +135,6 @@ pub(crate) struct CheckpointJob {
     pub window: WindowSummary,
 }
 
-/// The writer's request to abandon one checkpoint.
-#[derive(Default)]
-struct Cancellation(AtomicBool);
-
-impl Cancellation {
-    /// Waits for the share of the checkpoint's class, and fails if the checkpoint is abandoned.
-    fn yield_cpu(&self) -> Result<(), StoreError> {
-        tidegate_scheduler::yield_cpu();
-        if self.0.load(Ordering::Relaxed) {
-            return Err(StoreError::Cancelled);
-        }
-        Ok(())
-    }
-}
-
 pub(crate) type Completion = Box<dyn FnOnce(Result<Arc<Checkpoint>, StoreError>) + Send>;
 
 type Task = Box<dyn FnOnce() + Send>;
@@ -194,9 +182,21 @@ struct Shared {
     last_expiry_timestamp: AtomicU64,
     /// Whether many vectors on the heap wait for a checkpoint that is due.
     has_backlog: AtomicBool,
+    /// Whether something waits for the running checkpoint, which then does not pace its writes.
+    is_urgent: Arc<AtomicBool>,
 }
 
 impl Shared {
+    /// Locks `storage` for another thread than the checkpoint thread.
+    fn lock_storage(&self) -> MutexGuard<'_, Storage> {
+        self.end_pacing();
+        self.storage.lock()
+    }
+
+    fn end_pacing(&self) {
+        self.is_urgent.store(true, Ordering::Relaxed);
+    }
+
     fn record_saved_state(&self, saved_state: &SavedState) {
         self.stored_sizes
             .store(Arc::new(StoredSizes::measure(saved_state)));
@@ -210,7 +210,7 @@ impl Shared {
         &self,
         job: CheckpointJob,
         written_bytes: u64,
-        cancellation: Arc<Cancellation>,
+        control: Arc<JobControl>,
     ) -> Result<Arc<Checkpoint>, StoreError> {
         let storage = &mut *self.storage.lock();
         storage.release_extents(job.snapshot.0.get_registry());
@@ -224,7 +224,7 @@ impl Shared {
             .extend(self.repaired_slots.lock().drain(..));
         saved_state.submitted_bytes += written_bytes;
         let last_expiry = Timestamp(self.last_expiry_timestamp.load(Ordering::Acquire));
-        let result = saved_state.save(job, last_expiry, directory, &cancellation);
+        let result = saved_state.save(job, last_expiry, directory, &control);
         self.redirected_tables
             .lock()
             .append(&mut saved_state.redirected_tables);
@@ -271,8 +271,8 @@ pub(crate) struct Checkpointer {
     options: StoreOptions,
     shared: Arc<Shared>,
     worker: Option<(mpsc::Sender<Task>, JoinHandle<()>)>,
-    /// The checkpoint thread drops a job's cancellation when the job ends.
-    jobs: Vec<Weak<Cancellation>>,
+    /// The checkpoint thread drops a job's control when the job ends.
+    jobs: Vec<Weak<JobControl>>,
     interval_bytes: u64,
     written_bytes: u64,
     /// The estimated size of the stored rows that were deleted since the last checkpoint.
@@ -283,6 +283,7 @@ pub(crate) struct Checkpointer {
     external_bytes: u64,
     /// The pause that the writer's caller owes.
     throttle_delay: Duration,
+    interval_started_at: Instant,
 }
 
 impl Checkpointer {
@@ -338,6 +339,7 @@ impl Checkpointer {
                 unsaved_bytes: AtomicU64::new(0),
                 last_expiry_timestamp: AtomicU64::new(0),
                 has_backlog: AtomicBool::new(false),
+                is_urgent: Arc::default(),
                 storage: Mutex::new(Storage {
                     directory,
                     saved_state,
@@ -353,6 +355,7 @@ impl Checkpointer {
             scan_cost_bytes: 0,
             external_bytes: 0,
             throttle_delay: Duration::ZERO,
+            interval_started_at: Instant::now(),
         };
         checkpointer.start_interval(state.count_slots());
         (checkpointer.shared.is_requested).store(has_replaced_rows, Ordering::Relaxed);
@@ -366,6 +369,7 @@ impl Checkpointer {
             .checkpoint_interval_bytes
             .max((slot_count * MIN_INTERVAL_BYTES_PER_SLOT).min(MAX_EXTENDED_INTERVAL_BYTES));
         self.interval_bytes = (mean_bytes as f64 * rand::random_range(0.75..1.25)) as u64;
+        self.interval_started_at = Instant::now();
         self.written_bytes = 0;
         self.deleted_bytes = 0;
         self.scan_cost_bytes = 0;
@@ -374,13 +378,12 @@ impl Checkpointer {
         self.shared.has_backlog.store(false, Ordering::Relaxed);
     }
 
-    fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<Cancellation>> {
+    fn iter_running_jobs(&self) -> impl Iterator<Item = Arc<JobControl>> {
         self.jobs.iter().filter_map(Weak::upgrade)
     }
 
     fn cancel_jobs(&self) {
-        self.iter_running_jobs()
-            .for_each(|job| job.0.store(true, Ordering::Relaxed));
+        self.iter_running_jobs().for_each(|job| job.cancel());
     }
 
     pub fn record_write(&mut self, size_bytes: u64, external_bytes: u64) {
@@ -399,6 +402,9 @@ impl Checkpointer {
         self.shared
             .has_backlog
             .store(has_backlog, Ordering::Relaxed);
+        if has_backlog {
+            self.shared.end_pacing();
+        }
         if excess_bytes > 0 && self.iter_running_jobs().next().is_some() {
             // The rate falls as the excess grows, until it matches that of the disk.
             let bytes_per_second = THROTTLED_BYTES_PER_SECOND
@@ -406,6 +412,11 @@ impl Checkpointer {
             let delay = Duration::from_secs_f64(external_bytes as f64 / bytes_per_second);
             self.throttle_delay = (self.throttle_delay + delay).min(MAX_THROTTLE_DELAY);
         }
+    }
+
+    /// Makes the submitted checkpoints write at full speed.
+    pub fn end_pacing(&self) {
+        self.shared.end_pacing();
     }
 
     pub fn record_scan_cost(&mut self, cost_bytes: u64) {
@@ -452,12 +463,15 @@ impl Checkpointer {
 
     pub fn submit(&mut self, job: CheckpointJob, slot_count: u64, on_done: Completion) {
         self.jobs.retain(|job| job.strong_count() > 0);
-        let cancellation = Arc::default();
-        self.jobs.push(Arc::downgrade(&cancellation));
+        let is_urgent = !self.jobs.is_empty() || self.shared.is_requested.load(Ordering::Relaxed);
+        self.shared.is_urgent.store(is_urgent, Ordering::Relaxed);
+        let interval = self.interval_started_at.elapsed();
+        let control = Arc::new(JobControl::new(interval, self.shared.is_urgent.clone()));
+        self.jobs.push(Arc::downgrade(&control));
         let written_bytes = self.written_bytes;
         self.start_interval(slot_count);
         let shared = Arc::clone(&self.shared);
-        let run_job = move || on_done(shared.run_job(job, written_bytes, cancellation));
+        let run_job = move || on_done(shared.run_job(job, written_bytes, control));
         if let Some((sender, _)) = &self.worker {
             sender
                 .send(Box::new(run_job))

@@ -64,6 +64,7 @@ impl Store {
     pub fn request_checkpoint(&self) {
         if let Some(shared) = self.storage.0.upgrade() {
             shared.is_requested.store(true, Ordering::Relaxed);
+            shared.end_pacing();
         }
     }
 
@@ -148,7 +149,7 @@ impl Store {
             let mut pinned = pinned;
             let released = self.storage.wait_for(cause, |shared| {
                 self.retain_pinned(&mut pinned, manifest.timestamp);
-                let has_pinned_records = shared.storage.lock().release_records(self, timestamp);
+                let has_pinned_records = shared.lock_storage().release_records(self, timestamp);
                 (pinned.is_empty() && !has_pinned_records).then_some(())
             });
             self.erase_segments(&manifest, &pinned, &mut damage)?;
@@ -249,7 +250,7 @@ impl Store {
         yield_cpu();
         self.storage
             .wait_for("a peer is downloading the row checkpoint", |shared| {
-                let mut storage = shared.storage.lock();
+                let mut storage = shared.lock_storage();
                 if storage.directory.is_any_checkpoint_held() {
                     return None;
                 }

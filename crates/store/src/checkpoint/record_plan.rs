@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidegate_core::CollectionId;
 
-use super::Cancellation;
+use super::JobControl;
 use super::records::{Extent, PAGE_BYTES, Readers, RecordFiles, Retirement, SizeClass};
 use super::saved_table::{RecordKind, SavedTable};
 use crate::disk::compute_checksum;
@@ -135,17 +135,33 @@ impl<'a> RecordPlan<'a> {
         ids
     }
 
+    /// Starts loading the rows of the records after `index`, which are mostly written in their order.
+    /// Each level of a row's pointers has its own distance.
+    fn prefetch_after(&self, index: usize) {
+        if let Some(record) = self.records.get(index + 6) {
+            record.table.prefetch_version(record.slot);
+            record.table.slots.prefetch_vector_field(record.slot.0);
+        }
+        if let Some(record) = self.records.get(index + 4) {
+            record.table.slots.prefetch_text(record.slot.0);
+        }
+        if let Some(record) = self.records.get(index + 1) {
+            record.prefetch_content();
+        }
+    }
+
     /// Writes the records durably, and gives each to its slot. A failure changes nothing.
     pub fn write(
         mut self,
         tables: &mut BTreeMap<CollectionId, SavedTable>,
         files: &mut RecordFiles,
         directory: &Path,
-        cancellation: &Cancellation,
+        control: &JobControl,
     ) -> Result<(), StoreError> {
         let extents = Vec::from_iter(self.records.iter().map(|record| record.extent));
         let mut wrong_index = None;
-        files.write_records(directory, &extents, cancellation, |index, output| {
+        files.write_records(directory, &extents, control, |index, output| {
+            self.prefetch_after(index);
             let record = &mut self.records[index];
             record.append_content(output);
             // After the copy, so that no change before it goes unnoticed.
@@ -173,6 +189,9 @@ impl<'a> RecordPlan<'a> {
             let table = records[0].table;
             let saved = tables.entry(table.get_collection().id).or_default();
             let mut redirection = Redirection::new(table.slots, table.pin);
+            // This overlaps the cache misses that each redirection would wait for.
+            let slots = records.iter().map(|record| record.slot);
+            table.read_rows(slots).for_each(drop);
             let old_extents = records.iter().filter_map(|record| {
                 record.redirect_reads(&mut redirection, files);
                 saved.replace_extent(record.slot, record.kind, record.extent)
@@ -192,6 +211,19 @@ impl PlannedRecord<'_> {
         self.table.get_collection().id
     }
 
+    fn prefetch_content(&self) {
+        if self.kind == RecordKind::Vector {
+            self.table.prefetch_vector(self.slot);
+        }
+        if let Some(row) = self
+            .table
+            .get_row(self.slot)
+            .filter(|_| self.has_attributes)
+        {
+            row.attributes.prefetch();
+        }
+    }
+
     fn append_content(&mut self, output: &mut Vec<u8>) {
         let row = self.table.get_row(self.slot).expect("the row is pinned");
         let mut append_field = |bytes: &[u8]| {
@@ -202,7 +234,9 @@ impl PlannedRecord<'_> {
             self.checksums[0] = append_field(&row.vector.read_bytes());
         }
         if self.has_attributes {
-            self.checksums[1] = append_field(row.attributes.read().as_bytes());
+            // `verify_content` checks that they are UTF-8.
+            let bytes = row.attributes.get_long_bytes();
+            self.checksums[1] = append_field(&bytes.expect("the row has long attributes").read());
         }
     }
 

@@ -25,7 +25,7 @@ impl StorageHandle {
     /// of a damaged one are written again from memory.
     pub fn scrub_segment(&self, first_key: usize) -> Option<usize> {
         let shared = self.0.upgrade()?;
-        let storage = &mut *shared.storage.lock();
+        let storage = &mut *shared.lock_storage();
         let mut segments = storage.saved_state.segments.iter_mut();
         let (key, segment) = segments.find(|&(key, _)| key >= first_key)?;
         if let Err(error) = segment.verify(&storage.directory.path) {

@@ -23,7 +23,7 @@ use super::requests::save_requests;
 use super::saved_table::{RecordKind, RowPosition, SavedTable};
 use super::segment::{RowIndex, Segment};
 use super::segment_writer::SegmentWriter;
-use super::{Cancellation, Checkpoint, CheckpointJob};
+use super::{Checkpoint, CheckpointJob, JobControl};
 use crate::deduplication::RequestChunk;
 use crate::disk::compute_checksum;
 use crate::table::{FileCopy, FileLocation, MappedFile, Redirection, SlotWords};
@@ -67,7 +67,7 @@ impl SavedState {
         job: CheckpointJob,
         last_expiry_timestamp: Timestamp,
         directory: &mut CheckpointDirectory,
-        cancellation: &Cancellation,
+        control: &JobControl,
     ) -> Result<Arc<Checkpoint>, StoreError> {
         let CheckpointJob {
             snapshot,
@@ -87,7 +87,7 @@ impl SavedState {
                 slots,
             );
         }
-        cancellation.yield_cpu()?;
+        control.yield_cpu()?;
         finish_erasure(&directory.path)?;
 
         let cluster_version = snapshot.get_cluster_version();
@@ -112,11 +112,11 @@ impl SavedState {
                 &mut self.tables,
                 &mut self.records,
                 &directory.path,
-                cancellation,
+                control,
             )?;
             self.rewrite_entries(moved_slots, &mut slots);
         }
-        let mut writer = SegmentWriter::new(&directory.path, cancellation);
+        let mut writer = SegmentWriter::new(&directory.path, control);
         for (table, saved, slots) in iter_tables(&snapshot, &self.tables, &slots) {
             writer.write_rows(
                 table,

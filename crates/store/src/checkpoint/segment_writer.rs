@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use super::Cancellation;
+use super::JobControl;
 use super::entry::{AttributesReference, Entry, VectorReference};
 use super::manifest::{FileId, FileKind, StoredFile};
 use super::saved_table::{RecordKind, SavedTable};
@@ -85,17 +85,17 @@ impl OpenBlock {
 
 pub(super) struct SegmentWriter<'a> {
     directory: &'a Path,
-    cancellation: &'a Cancellation,
+    control: &'a JobControl,
     open_segment: Option<OpenSegment>,
     open_block: OpenBlock,
     segments: Vec<Segment>,
 }
 
 impl<'a> SegmentWriter<'a> {
-    pub fn new(directory: &'a Path, cancellation: &'a Cancellation) -> Self {
+    pub fn new(directory: &'a Path, control: &'a JobControl) -> Self {
         Self {
             directory,
-            cancellation,
+            control,
             open_segment: None,
             open_block: OpenBlock::default(),
             segments: Vec::new(),
@@ -158,7 +158,7 @@ impl<'a> SegmentWriter<'a> {
         {
             self.commit_segment()?;
         }
-        self.cancellation.yield_cpu()
+        self.control.yield_cpu()
     }
 
     fn commit_segment(&mut self) -> io::Result<()> {

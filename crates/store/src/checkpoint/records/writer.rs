@@ -3,8 +3,9 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Instant;
 
-use super::super::Cancellation;
+use super::super::JobControl;
 use super::super::manifest::{FileId, FileKind};
 use super::{Extent, PAGE_BYTES, RecordFile, RecordFiles, SizeClass};
 use crate::StoreError;
@@ -17,6 +18,13 @@ const MAX_WRITE_BYTES: usize = 64 << 10;
 /// An extent with the index of its record, or without one if it is free.
 type Part = (Extent, Option<usize>);
 
+fn count_part_bytes(parts: &[Part]) -> u64 {
+    let sizes = parts
+        .iter()
+        .map(|(extent, _)| extent.get_byte_range().len());
+    sizes.sum::<usize>() as u64
+}
+
 impl RecordFiles {
     /// Durably writes the newly allocated `extents`. `append_record` gets an index into them, and
     /// appends that record to a buffer. After a failure the extents are free again.
@@ -24,7 +32,7 @@ impl RecordFiles {
         &mut self,
         directory: &Path,
         extents: &[Extent],
-        cancellation: &Cancellation,
+        control: &JobControl,
         append_record: impl FnMut(usize, &mut Vec<u8>),
     ) -> Result<(), StoreError> {
         self.allocator.finish_batch();
@@ -32,8 +40,11 @@ impl RecordFiles {
         pages.sort_unstable();
         pages.dedup();
         let parts = extents.iter().copied().zip((0..).map(Some)).collect();
-        let yield_cpu = || cancellation.yield_cpu();
-        let result = self.write_pages(directory, &pages, parts, yield_cpu, append_record);
+        let started_at = Instant::now();
+        let wait_for_group = |written_bytes, total_bytes| {
+            control.wait_for_group(started_at, written_bytes, total_bytes)
+        };
+        let result = self.write_pages(directory, &pages, parts, wait_for_group, append_record);
         if result.is_err() {
             extents
                 .iter()
@@ -59,17 +70,19 @@ impl RecordFiles {
     ) -> io::Result<Option<u32>> {
         let pages = self.allocator.unerased_pages.range(first_page..);
         let pages = Vec::from_iter(pages.take(max_page_count));
-        self.write_pages(directory, &pages, Vec::new(), || Ok(()), |_, _| {})?;
+        let get_group_bytes = |_, _| Ok(SYNC_INTERVAL_BYTES);
+        self.write_pages(directory, &pages, Vec::new(), get_group_bytes, |_, _| {})?;
         Ok(pages.last().map(|page| page + 1))
     }
 
-    /// Writes `parts`, and zeros to the free space of `pages`. Calls `yield_cpu` before each flushed group.
+    /// Writes `parts`, and zeros to the free space of `pages`. Before each flushed group,
+    /// `wait_for_group` gets the written and the total bytes, and returns the group's maximum size.
     fn write_pages(
         &mut self,
         directory: &Path,
         pages: &[u32],
         mut parts: Vec<Part>,
-        yield_cpu: impl Fn() -> Result<(), StoreError>,
+        wait_for_group: impl Fn(u64, u64) -> Result<u64, StoreError>,
         mut append_record: impl FnMut(usize, &mut Vec<u8>),
     ) -> Result<(), StoreError> {
         for &page in pages {
@@ -81,18 +94,19 @@ impl RecordFiles {
             // After a failure, `truncate_files` must find every file that the allocator has extended.
             self.get_file_entry(extent.get_file_number());
         }
-        let mut remaining = &parts[..];
+        let (mut remaining, mut written_bytes) = (&parts[..], 0);
+        let total_bytes = count_part_bytes(&parts);
         while let Some((first, _)) = remaining.first() {
+            let max_bytes = wait_for_group(written_bytes, total_bytes)?;
             let mut size_bytes = 0;
             let is_in_group = |(extent, _): &&Part| {
                 size_bytes += extent.get_byte_range().len() as u64;
-                size_bytes <= SYNC_INTERVAL_BYTES
-                    && extent.get_file_number() == first.get_file_number()
+                size_bytes <= max_bytes && extent.get_file_number() == first.get_file_number()
             };
             let group;
             (group, remaining) =
                 remaining.split_at(remaining.iter().take_while(is_in_group).count());
-            yield_cpu()?;
+            written_bytes += count_part_bytes(group);
             self.write_group(directory, group, &mut append_record)?;
         }
         for &page in pages {
@@ -180,13 +194,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_checkpoint_that_nothing_waits_for_pauses_between_its_groups() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut records = RecordFiles::default();
+        let extents =
+            Vec::from_iter((0..4096).map(|_| records.allocator.allocate(SizeClass::Pages(1))));
+        let control = JobControl::new(Duration::from_secs(60), Default::default());
+        let (started_at, mut last_time) = (Instant::now(), Duration::ZERO);
+        let append_record = |_, _: &mut Vec<u8>| last_time = started_at.elapsed();
+        records
+            .write_records(directory.path(), &extents, &control, append_record)
+            .unwrap();
+        // The last group starts after at least 15 MiB, at 64 MiB/s.
+        assert!(last_time >= Duration::from_millis(230), "{last_time:?}");
+    }
+
+    #[test]
     fn erasing_free_space_has_no_yield_point() {
         let directory = tempfile::tempdir().unwrap();
         let (path, mut records) = (directory.path(), RecordFiles::default());
         let extent = records.allocator.allocate(SizeClass::Pages(1));
         let append_record = |_, buffer: &mut Vec<u8>| buffer.push(1);
         records
-            .write_records(path, &[extent], &Cancellation::default(), append_record)
+            .write_records(path, &[extent], &JobControl::default(), append_record)
             .unwrap();
         records.allocator.free(extent);
 

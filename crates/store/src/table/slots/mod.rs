@@ -430,6 +430,14 @@ impl Slots {
         }
     }
 
+    /// Starts loading the address of the external vector in `slot`.
+    #[inline]
+    pub fn prefetch_vector_field(&self, slot: u32) {
+        if let Vectors::External(vectors) = &self.memory.vectors {
+            vectors.prefetch_row_start(slot as usize);
+        }
+    }
+
     /// Passes the address and the size of the vector in `slot` to `prefetch`. With `should_read_file`,
     /// it also starts reading a vector that is in a file.
     #[inline]
