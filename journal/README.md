@@ -61,7 +61,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [Recovering from a clock jump](decisions/log/clock-jumps.md)
 - [Delayed writes without a `request_id`](decisions/log/delayed-writes.md) (superseded)
-- [The interval between log entries](decisions/log/entry-pacing.md)
+- [The interval between log entries](decisions/log/entry-pacing.md) (superseded)
 - [Epochs form a tree, and their numbers decide nothing](decisions/log/epoch-branches.md) (superseded)
 - [Replacing a lost leader in 60 ms](decisions/log/fast-failover.md)
 - [Restarting while a member is down](decisions/log/flush-record.md)
@@ -80,6 +80,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Commit timestamps and freshness](decisions/log/timestamps.md)
 - [The Raft term in tokens](decisions/log/token-terms.md)
 - [One write admission rule](decisions/log/write-admission.md)
+- [What each batching delay of a write buys](decisions/log/write-delays.md)
 - [Write latency and throughput](decisions/log/write-latency.md)
 
 ## Rows
@@ -87,6 +88,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Aliases, and conditions on another collection](decisions/rows/aliases.md)
 - [An atomic restore](decisions/rows/atomic-restore.md)
 - [Keeping attributes unchanged](decisions/rows/attribute-text.md)
+- [Keeping checkpoints from delaying the log](decisions/rows/checkpoint-pacing.md)
 - [Checkpoints, and vectors on disk](decisions/rows/checkpoints.md) (superseded)
 - [Checksums of replicas and shard copies](decisions/rows/checksums.md)
 - [A read that needs the disk keeps a thread, and reads its rows in batches](decisions/rows/cold-reads.md)

@@ -522,8 +522,7 @@ impl Driver {
                         frame.requests.push(Request { id: 0, body });
                     }
                     let now = Instant::now();
-                    let next_time =
-                        self.pacer.record_frame(frame.requests.len(), self.in_flight.len(), now);
+                    let next_time = self.record_frame(&frame, now);
                     earliest_send_time = next_time.filter(|_| !is_full);
                     shared.health.lock().unanswered_since.get_or_insert(now);
                     shared.upload.lock().record_frame(frame.encoded_len());
@@ -531,6 +530,14 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Returns the earliest time of the frame after `frame`, if that is limited.
+    fn record_frame(&mut self, frame: &RequestFrame, now: Instant) -> Option<Instant> {
+        let is_write = |request: &Request| matches!(request.body, Some(request::Body::Write(_)));
+        let (request_count, has_write) =
+            (frame.requests.len(), frame.requests.iter().any(is_write));
+        (self.pacer).record_frame(request_count, self.in_flight.len(), has_write, now)
     }
 
     /// Only closing the stream stops a response that has begun. Other reads can then be retried.

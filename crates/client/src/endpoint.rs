@@ -35,7 +35,8 @@ pub struct ConnectionOptions {
     pub api_key: Option<String>,
     /// The certificate authority of `https` URLs, as PEM. The default is the system's trust store.
     pub ca_certificate_pem: Option<Vec<u8>>,
-    /// Minimum interval between frames while the connection is busy. Zero disables lingering.
+    /// Minimum interval between frames while the connection is busy, or a quarter of it after a frame
+    /// with a write. Zero disables lingering.
     pub linger: Duration,
     /// The cluster whose nodes may get requests. By default, a client or connection keeps to the
     /// cluster that it first finds.

@@ -3,7 +3,8 @@
 //! A frame costs a server from 30 µs to, on a virtual machine, 400 µs, and a request within it about
 //! 2 µs. So a busy connection lingers between frames. Callers that wait for each response would only
 //! be slowed by that: one such caller is never delayed, and several are recognized by their falling
-//! rate. See `journal/decisions/clients/frame-batching.md`.
+//! rate. A write waits again in the leader's batch, so a connection with writes lingers for less.
+//! See `journal/decisions/clients/frame-batching.md`.
 
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,8 @@ const SUSPENSION_FACTOR: u32 = 40;
 const MIN_REQUESTS_PER_INTERVAL: f64 = 1.5;
 /// Lingering is suspended if it reduces the rate below this fraction.
 const MIN_RATE_RATIO: f64 = 0.7;
+/// After a frame with a write, the linger is divided by this.
+const WRITE_LINGER_DIVISOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 enum Mode {
@@ -49,6 +52,7 @@ impl Pacer {
         &mut self,
         request_count: usize,
         in_flight_count: usize,
+        has_write: bool,
         now: Instant,
     ) -> Option<Instant> {
         self.window_request_count += request_count;
@@ -60,8 +64,11 @@ impl Pacer {
             self.window_start = now;
             self.window_request_count = 0;
         }
-        (matches!(self.mode, Mode::Lingering { .. }) && in_flight_count > 1)
-            .then(|| now + self.linger)
+        let linger = match has_write {
+            true => self.linger / WRITE_LINGER_DIVISOR,
+            false => self.linger,
+        };
+        (matches!(self.mode, Mode::Lingering { .. }) && in_flight_count > 1).then(|| now + linger)
     }
 
     fn select_mode(&self, rate: f64, now: Instant) -> Mode {
@@ -103,7 +110,7 @@ mod tests {
             let send_time = earliest.unwrap_or(now).max(now + gap);
             let frame_size = count_requests(send_time - now);
             now = send_time;
-            earliest = pacer.record_frame(frame_size, frame_size + 1, now);
+            earliest = pacer.record_frame(frame_size, frame_size + 1, false, now);
             frame_count += 1;
             request_count += frame_size;
         }
@@ -126,7 +133,7 @@ mod tests {
         let mut pacer = Pacer::new(4 * LINGER, now);
         let lingering = (0..50_000).filter(|_| {
             now += (2 * LINGER).mul_f64(-rng.random::<f64>().ln());
-            pacer.record_frame(1, 2, now).is_some()
+            pacer.record_frame(1, 2, false, now).is_some()
         });
         assert!(lingering.count() > 48_000);
     }
@@ -144,7 +151,10 @@ mod tests {
         let start = Instant::now();
         let mut pacer = Pacer::new(LINGER, start);
         for index in 0..100_000 {
-            assert_eq!(pacer.record_frame(1, 1, start + LINGER * index / 10), None);
+            assert_eq!(
+                pacer.record_frame(1, 1, false, start + LINGER * index / 10),
+                None
+            );
         }
     }
 
@@ -154,7 +164,7 @@ mod tests {
         let mut pacer = Pacer::new(LINGER, start);
         let mut is_lingering = |count, index| {
             pacer
-                .record_frame(count, count, start + LINGER * index)
+                .record_frame(count, count, false, start + LINGER * index)
                 .is_some()
         };
         assert!((0..1000).filter(|&index| is_lingering(20, index)).count() > 900);
@@ -162,11 +172,24 @@ mod tests {
     }
 
     #[test]
+    fn a_frame_with_a_write_is_followed_sooner() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(LINGER, start);
+        let now = start + WINDOW;
+        let next_times =
+            [false, true].map(|has_write| pacer.record_frame(500, 500, has_write, now));
+        assert_eq!(next_times, [Some(now + LINGER), Some(now + LINGER / 4)]);
+    }
+
+    #[test]
     fn light_load_never_lingers() {
         let start = Instant::now();
         let mut pacer = Pacer::new(LINGER, start);
         for index in 0..1000 {
-            assert_eq!(pacer.record_frame(1, 2, start + LINGER * index), None);
+            assert_eq!(
+                pacer.record_frame(1, 2, false, start + LINGER * index),
+                None
+            );
         }
     }
 }

@@ -4,10 +4,11 @@
 //! should make few entries. But a caller that waits for each result is slowed by any interval.
 //!
 //! - The base interval is proportional to the command rate, which leaves one such caller unaffected.
-//! - The leader extends it while its commands arrive independently of its results. Those arrive
-//!   throughout an interval, whereas callers that wait for results have all returned well before its end.
+//! - At a low rate, where the entries would cost more than their commands, the leader extends it while
+//!   its commands arrive independently of its results. Those arrive throughout an interval, whereas
+//!   callers that wait for results have all returned well before its end.
 //!
-//! See `journal/decisions/log/entry-pacing.md`.
+//! See `journal/decisions/log/entry-pacing.md` and `write-delays.md`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,15 +20,17 @@ use crate::batch::CommandBatch;
 /// Shorter waits are below the timer's resolution.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_BASE_INTERVAL: Duration = Duration::from_millis(4);
+/// The limit of the base interval while entries are small. Larger ones cost more messages each.
+const MAX_SMALL_ENTRY_INTERVAL: Duration = Duration::from_millis(3);
 pub(crate) const EXTENDED_INTERVAL: Duration = Duration::from_millis(8);
-/// The rate, in commands a second, at which the base interval reaches its maximum.
+/// The rate, in commands a second, at which the base interval reaches its maximum and extensions end.
 const SATURATING_RATE: f64 = 8_000.0;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(50);
 
 /// At a lower rate, in commands a second, most extended intervals would collect no second command.
 const MIN_EXTENDED_RATE: f64 = 100.0;
 /// At a higher rate, the bytes of an entry cost more than its wake-ups.
-const MAX_EXTENDED_BYTES_PER_SECOND: f64 = 12e6;
+const MAX_SMALL_ENTRY_BYTES_PER_SECOND: f64 = 12e6;
 /// The last quarter of an extended interval.
 const LATE_OFFSETS: Range<Duration> = Duration::from_millis(6)..EXTENDED_INTERVAL;
 /// Each arrival costs one credit, and a late one earns this many. The credit therefore grows while
@@ -59,9 +62,17 @@ struct State {
 }
 
 impl State {
+    fn has_small_entries(&self) -> bool {
+        self.bytes_per_second <= MAX_SMALL_ENTRY_BYTES_PER_SECOND
+    }
+
     fn get_base_interval(&self) -> Option<Duration> {
-        let load = (self.commands_per_second / SATURATING_RATE).min(1.0);
-        Some(MAX_BASE_INTERVAL.mul_f64(load)).filter(|&interval| interval >= MIN_INTERVAL)
+        let max_interval = match self.has_small_entries() {
+            true => MAX_SMALL_ENTRY_INTERVAL,
+            false => MAX_BASE_INTERVAL,
+        };
+        let interval = MAX_BASE_INTERVAL.mul_f64(self.commands_per_second / SATURATING_RATE);
+        (interval >= MIN_INTERVAL).then_some(interval.min(max_interval))
     }
 
     /// Updates the credit from the `offsets` of the arrivals in an extended interval that ends `now`.
@@ -118,8 +129,8 @@ impl Pacer {
             state.credit = INITIAL_CREDIT;
         }
         let is_extended = state.credit > 0.0
-            && state.commands_per_second >= MIN_EXTENDED_RATE
-            && state.bytes_per_second <= MAX_EXTENDED_BYTES_PER_SECOND;
+            && (MIN_EXTENDED_RATE..SATURATING_RATE).contains(&state.commands_per_second)
+            && state.has_small_entries();
         state.extension_start = is_extended.then_some(now);
         is_extended
             .then_some(EXTENDED_INTERVAL)
@@ -202,13 +213,25 @@ mod tests {
             );
             pacer.get_interval()
         });
-        assert_eq!(intervals, [None, Some(MAX_BASE_INTERVAL), None]);
+        assert_eq!(intervals, [None, Some(MAX_SMALL_ENTRY_INTERVAL), None]);
+    }
+
+    #[test]
+    fn a_busy_leader_uses_the_base_interval_for_its_entry_size() {
+        for (command_bytes, expected) in
+            [(250, MAX_SMALL_ENTRY_INTERVAL), (2_000, MAX_BASE_INTERVAL)]
+        {
+            let (pacer, now) = (Pacer::default(), Duration::from_millis(100));
+            pacer.record_applied(now, &create_batch(3_000, command_bytes));
+            let interval = pacer.start_interval(now, std::iter::empty(), true);
+            assert_eq!(interval, Some(expected));
+        }
     }
 
     #[test]
     fn independent_arrivals_share_entries() {
         let mut random = StdRng::seed_from_u64(1);
-        for rate in [240.0, 1_000.0, 30_000.0] {
+        for rate in [240.0, 1_000.0, 5_000.0] {
             let mut time = Duration::ZERO;
             let arrival_times = (0..(rate * RUN_SECONDS) as usize).map(|_| {
                 time += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate);

@@ -1,5 +1,7 @@
 # The interval between log entries
 
+Status: superseded in part by [write-delays.md](write-delays.md)
+
 ## Problem
 
 An entry costs each replica a flush and three to six wake-ups, with cold caches: about 0.6 ms of CPU on a busy VM, whatever its size.

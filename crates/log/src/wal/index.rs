@@ -255,7 +255,9 @@ impl EntryIndex {
     }
 
     fn count_flushed_slots(&self) -> usize {
-        self.slots.partition_point(|slot| slot.location.is_some())
+        // The unflushed slots are few, and a binary search would miss the cache at each step.
+        let last_offset = self.slots.iter().rposition(|slot| slot.location.is_some());
+        last_offset.map_or(0, |offset| offset + 1)
     }
 
     fn get_position_after(&self, slot_count: usize) -> u64 {
