@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::{CollectionId, Timestamp};
 use tidegate_filter::Filter;
 use tidegate_store::{CatalogChange, ChangeBatch, ChangeListener, Slot, Store, Subscription};
@@ -54,6 +54,8 @@ struct FeedState {
     drop_timestamp: Timestamp,
     /// The arrival of each change batch that is not yet available.
     delayed_batches: VecDeque<(Instant, Timestamp)>,
+    /// The collections in which a batch has become due.
+    due_collections: FxHashSet<CollectionId>,
     /// Indexes to free on the indexer thread.
     retired_collections: Vec<Arc<CollectionIndexes>>,
 }
@@ -176,6 +178,11 @@ impl ChangeFeed {
             taken,
             next.map_or(timestamp, |rows| rows.previous_timestamp.min(timestamp)),
         )
+    }
+
+    /// Returns the collections in which a batch has become due since the last call.
+    pub fn take_due_collections(&self) -> FxHashSet<CollectionId> {
+        std::mem::take(&mut self.state.lock().due_collections)
     }
 
     /// Frees the indexes of dropped collections on the calling thread.
@@ -318,6 +325,7 @@ impl ChangeListener for ChangeFeed {
                         >= index.structure.get_min_batch_rows();
                 }
                 if is_batch_due {
+                    state.due_collections.insert(changes.collection);
                     is_work_due = true;
                     let watermark = indexes.get_watermark(Timestamp::MAX);
                     self.stalled_watermark

@@ -8,6 +8,7 @@ use rayon::ThreadPool;
 use tidegate_scheduler::{WorkClass, is_serving};
 
 use super::Pipeline;
+use super::agenda::Agenda;
 use super::pools::IndexPools;
 use super::reclaimer::Reclaimer;
 use super::tracked_index::{BATCH_ROWS, Step, Workload};
@@ -27,14 +28,14 @@ const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 /// Runs until the engine stops.
 pub(crate) fn run_indexer(engine: &EngineState, pools: &IndexPools) {
     let context = &engine.context;
-    let mut reclaimer = Reclaimer::new(context);
+    let (mut reclaimer, mut agenda) = (Reclaimer::new(context), Agenda::default());
     while !context.is_stopping() {
         let pipeline = engine.pipeline.load_full();
         if pipeline.feed.is_reset() {
             engine
                 .pipeline
                 .store(Arc::new(Pipeline::start(&engine.store, context)));
-            reclaimer = Reclaimer::new(context);
+            (reclaimer, agenda) = (Reclaimer::new(context), Agenda::default());
             context.notify_watermark_change();
             continue;
         }
@@ -43,42 +44,62 @@ pub(crate) fn run_indexer(engine: &EngineState, pools: &IndexPools) {
             true => &pools.serving,
             false => &pools.bulk,
         };
-        let workload = run_step(engine, &pipeline, &mut reclaimer, thread_pool, &pools.bulk);
+        let workload = run_step(
+            engine,
+            &pipeline,
+            &mut agenda,
+            &mut reclaimer,
+            [thread_pool, &pools.bulk],
+        );
         drop(pipeline);
         match (workload, delay) {
             (Workload::Due, _) => {}
             (_, Some(delay)) => context
                 .indexer_signal
                 .wait_for(delay.clamp(POLL_INTERVAL / 20, POLL_INTERVAL)),
-            (Workload::Deferred, None) => context.indexer_signal.wait_for(POLL_INTERVAL),
+            (Workload::Deferred, None) => context
+                .indexer_signal
+                .wait_for(agenda.limit_wait(POLL_INTERVAL)),
             (Workload::Idle, None) => context.indexer_signal.wait_idle(),
         }
     }
 }
 
-/// Gives every index one batch, then reclaims expired rows. Indexes that do not serve yet use `build_pool`.
+/// Gives each index on the `agenda` one batch, then reclaims expired rows. Indexes that do not serve yet use `build_pool`.
 fn run_step(
     engine: &EngineState,
     pipeline: &Pipeline,
+    agenda: &mut Agenda,
     reclaimer: &mut Reclaimer,
-    thread_pool: &ThreadPool,
-    build_pool: &ThreadPool,
+    [thread_pool, build_pool]: [&ThreadPool; 2],
 ) -> Workload {
     let feed = &pipeline.feed;
     let start_time = Instant::now();
     engine.catch_up.set_ready(pipeline.is_ready());
     feed.free_retired_collections();
     feed.update_vector_indexes(&engine.store);
+    agenda.add_collections(feed.take_due_collections());
     let available_timestamp = feed.get_available_timestamp();
     let collections = feed.collections.load_full();
     let Some(snapshot) = pipeline.subscription.pin_retained() else {
         // The store is installing a checkpoint, and will report the reset.
         return Workload::Deferred;
     };
-    let mut workload = Workload::Idle;
-    for (&id, indexes) in collections.iter() {
+    let due_ids = agenda.take_collections(start_time);
+    let is_sweep = due_ids.is_none();
+    // Only a sweep can tell that no work is left.
+    let mut total_workload = if is_sweep {
+        Workload::Idle
+    } else {
+        Workload::Deferred
+    };
+    let due_collections = due_ids
+        .iter()
+        .flatten()
+        .filter_map(|id| collections.get_key_value(id));
+    for (&id, indexes) in due_collections.chain(collections.iter().take_while(|_| is_sweep)) {
         if engine.context.is_paused() {
-            workload = Workload::Deferred;
+            total_workload = Workload::Deferred;
             break;
         }
         let Some(table) = snapshot.get_table(id) else {
@@ -114,7 +135,7 @@ fn run_step(
         } else {
             (advance_others(), advance_vectors())
         };
-        workload = workload.max(other_workload).max(vector_workload);
+        let mut workload = other_workload.max(vector_workload);
         engine.catch_up.add_indexed_rows(row_count);
         if indexes.select_indexes(!IndexSet::SERVING).next().is_some() {
             let step = Step {
@@ -139,21 +160,29 @@ fn run_step(
             });
             workload = Workload::Due;
         }
+        agenda.add_collections((workload == Workload::Due).then_some(id));
+        total_workload = total_workload.max(workload);
         if engine.context.is_stopping() {
-            return workload;
+            return total_workload;
         }
     }
     if feed.is_stalled() {
         feed.publish_watermarks();
     }
     let deadline = Instant::now() + start_time.elapsed().max(MIN_REMOVAL_DURATION);
-    workload = workload.max(reclaimer.reclaim(
-        pipeline,
-        &snapshot,
-        available_timestamp,
-        thread_pool,
-        deadline,
-    ));
+    let mut workload = total_workload;
+    if is_sweep || reclaimer.is_in_round() {
+        workload = workload.max(reclaimer.reclaim(
+            pipeline,
+            &snapshot,
+            available_timestamp,
+            thread_pool,
+            deadline,
+        ));
+    }
+    if is_sweep {
+        agenda.record_sweep(collections.len(), Instant::now());
+    }
     engine.catch_up.set_ready(pipeline.is_ready());
     // Discarding expired rows can also move a watermark, which the next step publishes.
     if feed.is_stalled() {
@@ -240,8 +269,10 @@ mod tests {
             drop(receiver);
         });
         start_receiver.recv().unwrap();
-        let mut reclaimer = Reclaimer::new(&engine.context);
-        while run_step(&engine, &pipeline, &mut reclaimer, &pool, &pool) == Workload::Due {}
+        let (mut reclaimer, mut agenda) = (Reclaimer::new(&engine.context), Agenda::default());
+        while run_step(&engine, &pipeline, &mut agenda, &mut reclaimer, [&pool; 2]) == Workload::Due
+        {
+        }
         assert!(sender.send(()).is_ok(), "the indexer waited for the pool");
         for indexes in pipeline.feed.collections.load().values() {
             assert!((indexes.iter()).all(|index| index.get_backlog_row_count() < BATCH_ROWS));

@@ -8,6 +8,7 @@
 //! A slot is removed from the indexes, and then released to the store for reuse, only when its
 //! expiry is at or below the *floor*, under which no view can be opened, and below every open view.
 
+mod agenda;
 pub(crate) mod backlog;
 pub(crate) mod feed;
 pub(crate) mod history;

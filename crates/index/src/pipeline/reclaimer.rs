@@ -46,6 +46,11 @@ impl Reclaimer {
         }
     }
 
+    /// Returns whether a round has rows left to remove. Starting one visits every collection.
+    pub fn is_in_round(&self) -> bool {
+        !self.collections.is_empty()
+    }
+
     /// Reclaims rows until `deadline`. `snapshot` holds every unreleased slot committed through
     /// `available`.
     pub fn reclaim(
@@ -56,7 +61,7 @@ impl Reclaimer {
         thread_pool: &ThreadPool,
         deadline: Instant,
     ) -> Workload {
-        if self.collections.is_empty() {
+        if !self.is_in_round() {
             self.start_round(pipeline, snapshot, available);
         }
         let had_rows = !self.collections.is_empty();
