@@ -358,7 +358,7 @@ impl Cluster {
         self.router.update(reports, now);
         for (index, member) in members.iter().enumerate() {
             self.router
-                .record_write_bytes(index, member.node.connection.take_write_bytes());
+                .record_cost_bytes(index, member.node.connection.take_cost_bytes());
         }
         self.router.is_leader_overloaded = self.write_admission.is_leader_overloaded(now);
     }

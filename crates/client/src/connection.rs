@@ -42,6 +42,7 @@ use crate::endpoint::{
 };
 use crate::pacer::Pacer;
 use crate::queue::{Queue, QueuedRequest, Responder};
+use crate::router::count_cost_bytes;
 use crate::upload::{MAX_REPORT_GAP, Upload};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -68,7 +69,7 @@ struct Shared {
     queue: Mutex<Queue>,
     work_available: Notify,
     health: Mutex<NodeHealth>,
-    write_bytes: AtomicUsize,
+    cost_bytes: AtomicUsize,
     is_proxy: bool,
     foreign_cluster_id: Mutex<Option<u64>>,
     connect_error_code: Mutex<Option<ErrorCode>>,
@@ -115,7 +116,7 @@ impl Connection {
             queue: Mutex::default(),
             work_available: Notify::new(),
             health: Mutex::default(),
-            write_bytes: AtomicUsize::new(0),
+            cost_bytes: AtomicUsize::new(0),
             is_proxy: options.is_proxy,
             foreign_cluster_id: Mutex::default(),
             connect_error_code: Mutex::default(),
@@ -188,9 +189,9 @@ impl Connection {
             .estimate_remaining_time(unsent_bytes)
     }
 
-    /// Returns the size of the writes since the last call.
-    pub(crate) fn take_write_bytes(&self) -> usize {
-        self.shared.write_bytes.swap(0, Ordering::Relaxed)
+    /// Returns the [cost bytes](count_cost_bytes) of the requests since the last call.
+    pub(crate) fn take_cost_bytes(&self) -> usize {
+        self.shared.cost_bytes.swap(0, Ordering::Relaxed)
     }
 
     /// Asks the node for its state, connecting if necessary. The answer updates the health.
@@ -240,10 +241,9 @@ impl Connection {
         let merge_result = request.merge_tokens();
         let body = request.into_body();
         let byte_count = body.encoded_len() + MAX_ID_FIELD_BYTES;
-        if matches!(body, request::Body::Write(_)) {
-            self.shared
-                .write_bytes
-                .fetch_add(byte_count, Ordering::Relaxed);
+        let cost_bytes = count_cost_bytes(&body, byte_count);
+        if cost_bytes > 0 {
+            (self.shared.cost_bytes).fetch_add(cost_bytes, Ordering::Relaxed);
         }
         let limit_bytes = match self.shared.is_proxy && is_cancellable(&body) {
             true => MAX_PROXIED_REQUEST_BYTES,

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use smallvec::SmallVec;
 use tidegate_core::Timestamp;
+use tidegate_core::limits::MAX_DIMENSION;
+use tidegate_proto::request::Body;
 
 use crate::write_share::WriteShare;
 
@@ -50,12 +52,27 @@ const MAX_COUNTED_PENDING_READS: u32 = 80;
 const WRITE_COST: f64 = 0.3;
 /// The same for each of its bytes, which the leader sends on to every zone.
 const WRITE_BYTE_COST: f64 = 1e-4;
+/// A search costs one read up to this size, and beyond it in proportion, as its vector has more dimensions.
+const SEARCH_BYTES_PER_READ: usize = 1_024;
 /// Reads leave the client's zone while its nodes exceed the mean load by this factor.
 const ZONE_LOAD_TOLERANCE: f64 = 1.05;
 /// Below this rate per node, balance is not worth cross-zone traffic.
 const MIN_BALANCED_READS_PER_SECOND: f64 = 500.0;
 /// Change of the spill fraction per second and unit of relative excess load.
 const SPILL_GAIN: f64 = 2.0;
+
+/// Returns what a request of `size_bytes` costs beyond its fixed cost, in units of a byte of a write.
+pub(crate) fn count_cost_bytes(body: &Body, size_bytes: usize) -> usize {
+    match body {
+        Body::Write(_) => size_bytes,
+        Body::Search(_) => {
+            let vector_bytes = size_bytes.min(MAX_DIMENSION * size_of::<f32>());
+            let read_count = vector_bytes as f64 / SEARCH_BYTES_PER_READ as f64;
+            ((read_count - 1.0).max(0.0) / WRITE_BYTE_COST) as usize
+        }
+        _ => 0,
+    }
+}
 
 /// A node's last reported state.
 #[derive(Clone, Copy, Debug)]
@@ -382,9 +399,9 @@ impl Router {
                 .is_some_and(|report| report.leader.is_some())
     }
 
-    /// Adds the cost of `size_bytes` of writes that were sent to the node.
-    pub fn record_write_bytes(&mut self, index: usize, size_bytes: usize) {
-        self.add_cost(index, size_bytes as f64 * WRITE_BYTE_COST);
+    /// Adds the [`count_cost_bytes`] of requests that were sent to the node.
+    pub fn record_cost_bytes(&mut self, index: usize, cost_bytes: usize) {
+        self.add_cost(index, cost_bytes as f64 * WRITE_BYTE_COST);
     }
 
     /// Returns the leader if it is reachable.
@@ -492,6 +509,26 @@ mod tests {
                 < Some(5),
             "{counts:?}"
         );
+    }
+
+    #[test]
+    fn writes_take_fewer_long_searches_from_the_leader_than_short_ones() {
+        for (search_bytes, expected_leader_reads) in [(400, 800), (3_072, 933)] {
+            let (now, rng) = (Instant::now(), &mut SmallRng::seed_from_u64(1));
+            let mut router = create_router(&[Some(create_report(now, 0)); 3], now);
+            router.record_cost_bytes(
+                0,
+                count_cost_bytes(&Body::Write(Default::default()), 3_000_000),
+            );
+            let cost_bytes = count_cost_bytes(&Body::Search(Default::default()), search_bytes);
+            let mut counts = [0usize; 3];
+            for _ in 0..3000 {
+                let index = router.select_for_read(NEWEST, |_| true, rng).unwrap();
+                router.record_cost_bytes(index, cost_bytes);
+                counts[index] += 1;
+            }
+            assert!(counts[0].abs_diff(expected_leader_reads) < 5, "{counts:?}");
+        }
     }
 
     /// Sends 100 writes a second for 3 s. Returns the nodes that get those of the last second.

@@ -37,3 +37,9 @@ The changes were added in this order, on 8 reserved cores of a machine whose oth
 | Only growth pays | **29,600** | 7,440 | 5,410 | **0** |
 
 We had blamed the starved pool, and its removal gained nothing by itself. The payment for training was the cause of the stall.
+
+## Many collections, and a hot row
+
+With 5,000 collections of 200 rows, each step of the indexer visited all of them, in about 25 ms. A step now visits those with a due batch, and all only every 50 µs for each collection.
+
+A row that was overwritten 15,000 times a second got no search near it refused in one run of 7 s, where 0.4.0 had refused 9% and 26%. Those searches cost about 0.2 ms more each.
