@@ -48,6 +48,16 @@ def test_own_zone_is_preferred_until_its_node_is_silent() -> None:
     assert list_selected_ids(members, zone="b") == {"remote"}
 
 
+def test_distant_node_gets_reads_only_if_no_nearer_one_is_eligible() -> None:
+    members = [create_member("near"), create_member("distant")]
+    for member, round_trip_seconds in zip(members, [0.001, 0.08], strict=True):
+        member.connection.round_trip.record_frame(NOW, is_idle=True)
+        member.connection.round_trip.record_answer(NOW + round_trip_seconds)
+    assert list_selected_ids(members) == {"near"}
+    members[0].connection.unanswered_since = NOW - 0.2
+    assert list_selected_ids(members) == {"distant"}
+
+
 def test_most_advanced_node_names_the_leader() -> None:
     members = [create_member("old", 900, leader_id="old"), create_member("new", leader_id="new")]
     assert find_leader(members, NOW) is members[1]

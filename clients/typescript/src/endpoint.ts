@@ -8,6 +8,10 @@ const MIN_PROBE_INTERVAL_MS = 100;
 const UNHEALTHY_STATUS_INTERVAL_MS = 1000;
 const HEALTHY_STATUS_INTERVAL_MS = 10_000;
 const REFUSAL_PENALTY_MS = 1000;
+/** A node is distant if its round trip exceeds another's by this much. Zones of one region differ less. */
+const MAX_EXTRA_ROUND_TRIP_MS = 20;
+/** The first answers also include the time to connect. */
+const MIN_ROUND_TRIP_SAMPLE_COUNT = 3;
 
 /** The fields of `GET /v1/status` that routing uses. */
 export interface NodeStatus {
@@ -47,6 +51,9 @@ export class Endpoint {
   failure: TidegateError | undefined;
   failedAt = 0;
   pendingCount = 0;
+  /** The shortest time in which the node has answered since the last `failure`. */
+  roundTripMs = Number.POSITIVE_INFINITY;
+  #roundTripSampleCount = 0;
   readonly #transport: Transport;
   readonly #statusProbe = new Probe();
   readonly #livenessProbe = new Probe();
@@ -64,6 +71,14 @@ export class Endpoint {
   /** Returns the time since the oldest ping after which the node has sent nothing. */
   getSilenceMs(now: number): number {
     return now - (this.#silentSince ?? now);
+  }
+
+  /** Returns whether the node is much farther than one at `nearestRoundTripMs`. */
+  isDistant(nearestRoundTripMs: number): boolean {
+    return (
+      this.#roundTripSampleCount >= MIN_ROUND_TRIP_SAMPLE_COUNT &&
+      this.roundTripMs > nearestRoundTripMs + MAX_EXTRA_ROUND_TRIP_MS
+    );
   }
 
   hasRecentRefusal(now: number): boolean {
@@ -116,7 +131,12 @@ export class Endpoint {
   }
 
   async #exchangeMessages(request: HttpRequest): Promise<Outcome> {
+    const sentAt = performance.now();
     const outcome = await this.#transport.sendRequest(this.url, request);
+    if (!outcome.error) {
+      this.roundTripMs = Math.min(this.roundTripMs, performance.now() - sentAt);
+      this.#roundTripSampleCount++;
+    }
     if (!outcome.error || !outcome.isDisconnected) this.#silentSince = undefined;
     return outcome;
   }
@@ -124,6 +144,8 @@ export class Endpoint {
   #recordFailure(error: TidegateError): void {
     const isKeyRefused = error.code === "UNAUTHENTICATED" || error.code === "PERMISSION_DENIED";
     this.status = undefined;
+    this.roundTripMs = Number.POSITIVE_INFINITY;
+    this.#roundTripSampleCount = 0;
     this.failedAt = performance.now();
     this.failure = isKeyRefused ? error : deriveError(error, "UNAVAILABLE");
   }

@@ -32,6 +32,7 @@ export class Router {
     now: number,
     countFailures: (endpoint: Endpoint) => number,
   ): Endpoint | undefined {
+    const nearestRoundTripMs = Math.min(...candidates.map(({ roundTripMs }) => roundTripMs));
     const ranked = candidates.map((endpoint) => {
       const { status } = endpoint;
       const penalties = [
@@ -41,6 +42,7 @@ export class Router {
         endpoint.hasRecentRefusal(now),
         (status?.role === "index") !== (kind === "search"),
         kind === "write" ? status?.nodeId !== this.cluster.leaderId : status?.zone !== this.#zone,
+        endpoint.isDistant(nearestRoundTripMs),
         endpoint.pendingCount + Math.random(),
       ];
       return { endpoint, penalties: penalties.map(Number) };

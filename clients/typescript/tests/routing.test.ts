@@ -40,6 +40,25 @@ test("a pinned read reaches its node although a balancer has switched", async ()
   }
 });
 
+test("a distant node gets no reads once its round trip is known", async () => {
+  const requestedIds = new Set<string>();
+  const client = new Client(MEMBERS[0].url, {
+    fetch: async (url) => {
+      const { hostname, pathname } = new URL(String(url));
+      const nodeId = hostname.replace(".invalid", "");
+      if (pathname.endsWith("/count")) requestedIds.add(nodeId);
+      if (nodeId === "r1") await new Promise((resolve) => setTimeout(resolve, 80));
+      if (pathname === "/v1/status") return createStatus(nodeId);
+      return Response.json({ count: 0, token: "a", watermark: "1", served_by: nodeId });
+    },
+  });
+  const notes = client.createSession().openCollection("notes");
+  for (const nodeId of ["r0", "r1", "r1", "r1"]) await notes.count({}, { nodeId, ...LONG_TIMEOUT });
+  requestedIds.clear();
+  for (let index = 0; index < 40; index++) await notes.count({}, LONG_TIMEOUT);
+  assert.deepEqual([...requestedIds], ["r0"]);
+});
+
 test("retries of OVERLOADED need credit while a copy waits on a paused leader", async () => {
   const writeCount = 100;
   let refusalCount = 0;

@@ -325,6 +325,8 @@ impl Cluster {
                 .unanswered_since
                 .is_some_and(|time| time > member.pinged_at);
             let is_urgent = is_busy || is_suspect || is_leader_silent;
+            // Only a ping that follows a pause can correct the round trip.
+            let short = short.max(health.round_trip);
             if now - contacted_at >= if is_urgent { short } else { long } {
                 member.node.connection.send_ping();
                 member.pinged_at = now;
@@ -343,6 +345,7 @@ impl Cluster {
                 silence: health
                     .unanswered_since
                     .map_or(Duration::ZERO, |time| now - time),
+                round_trip: health.round_trip,
                 is_ready: state.is_ready,
                 watermark: Timestamp(state.watermark),
                 reads_per_second: state.reads_per_second,

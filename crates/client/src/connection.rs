@@ -42,6 +42,7 @@ use crate::endpoint::{
 };
 use crate::pacer::Pacer;
 use crate::queue::{Queue, QueuedRequest, Responder};
+use crate::round_trip::RoundTripMeter;
 use crate::router::count_cost_bytes;
 use crate::upload::{MAX_REPORT_GAP, Upload};
 
@@ -62,6 +63,8 @@ pub struct NodeHealth {
     pub report: Option<(Arc<NodeState>, Instant)>,
     /// When the first frame after the node's last one was sent. A paused node stays in this state.
     pub unanswered_since: Option<Instant>,
+    /// The shortest time in which the node has answered on the current stream, or zero while unknown.
+    pub round_trip: Duration,
 }
 
 struct Shared {
@@ -137,6 +140,7 @@ impl Connection {
             peer_max_version: 0,
             peer_node_id: String::new(),
             pacer: Pacer::new(options.linger, Instant::now()),
+            round_trip_meter: RoundTripMeter::default(),
             in_flight: HashMap::new(),
         };
         Ok(Self {
@@ -327,6 +331,7 @@ struct Driver {
     peer_max_version: u32,
     peer_node_id: String,
     pacer: Pacer,
+    round_trip_meter: RoundTripMeter,
     in_flight: HashMap<u64, SentRequest>,
 }
 
@@ -335,6 +340,7 @@ impl Driver {
         loop {
             self.shared.wait_for_work().await;
             self.peer_cluster_id = None;
+            self.round_trip_meter = RoundTripMeter::default();
             *self.shared.upload.lock() = Upload::default();
             let opened = tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream()).await;
             *self.shared.foreign_cluster_id.lock() = self
@@ -515,6 +521,7 @@ impl Driver {
                     if let Err(cause) = self.check_peer().await {
                         return cause;
                     }
+                    let has_no_request = self.in_flight.is_empty();
                     let (mut frame, is_full) = self.take_frame(&stream.channels);
                     if !abandoned_ids.is_empty() {
                         let ids = std::mem::take(&mut abandoned_ids);
@@ -524,7 +531,8 @@ impl Driver {
                     let now = Instant::now();
                     let next_time = self.record_frame(&frame, now);
                     earliest_send_time = next_time.filter(|_| !is_full);
-                    shared.health.lock().unanswered_since.get_or_insert(now);
+                    let is_answered = *shared.health.lock().unanswered_since.get_or_insert(now) == now;
+                    self.round_trip_meter.record_frame(has_no_request && is_answered, now);
                     shared.upload.lock().record_frame(frame.encoded_len());
                     permit.send(frame);
                 }
@@ -619,10 +627,11 @@ impl Driver {
 
     fn record_state(&mut self, state: Option<NodeState>) {
         let state = state.map(Arc::new);
-        let mut health = self.shared.health.lock();
+        let (mut health, now) = (self.shared.health.lock(), Instant::now());
         health.unanswered_since = None;
+        health.round_trip = self.round_trip_meter.record_answer(now);
         if let Some(state) = state {
-            health.report = Some((state, Instant::now()));
+            health.report = Some((state, now));
         }
     }
 

@@ -39,6 +39,7 @@ mod pacer;
 mod placements;
 mod queue;
 mod repeats;
+mod round_trip;
 mod router;
 mod session;
 mod subset;

@@ -7,7 +7,8 @@
 //! closely. It may lag more if it already covers the token. The router picks the better of two
 //! eligible nodes, and stays in the client's zone until that is busier than the others. Nodes get
 //! even shares, less for the leader in proportion to its writes, and less for a node that reports a
-//! queue.
+//! queue. A node that is much farther than the nearest eligible one, such as a standby in another
+//! region, gets no request.
 
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,8 @@ const STALL_LIMIT: Duration = Duration::from_millis(20);
 const MAX_LAG_MS: i64 = 1000;
 /// A follower beyond this lag gets no writes, because it is probably slow to pass them on.
 const MAX_FOLLOWER_LAG_MS: i64 = 50;
+/// A node is distant if its round trip exceeds another's by this much. Zones of one region differ less.
+const MAX_EXTRA_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// A queue counts as longer than another if it exceeds twice its length by this many reads.
 const QUEUE_MARGIN: u32 = 64;
 /// Time constant of the decay of [`Node::recent_cost`].
@@ -80,6 +83,8 @@ pub(crate) struct Report {
     pub received_at: Instant,
     /// Time for which a frame has been unanswered.
     pub silence: Duration,
+    /// Zero while unknown.
+    pub round_trip: Duration,
     pub is_ready: bool,
     pub watermark: Timestamp,
     pub reads_per_second: u32,
@@ -125,6 +130,15 @@ impl Node {
             (self.lag_ms <= CURRENT_LAG_MS && !is_stalled)
                 || (self.lag_ms <= MAX_LAG_MS && report.watermark >= minimum)
         })
+    }
+
+    fn get_round_trip(&self) -> Duration {
+        self.report
+            .map_or(Duration::ZERO, |report| report.round_trip)
+    }
+
+    fn is_distant(&self, nearest_round_trip: Duration) -> bool {
+        !self.is_local && self.get_round_trip() > nearest_round_trip + MAX_EXTRA_ROUND_TRIP
     }
 
     fn has_longer_queue(&self, other: &Self) -> bool {
@@ -229,6 +243,8 @@ impl Router {
         self.write_share.is_small
             && self.leader != Some(index)
             && node.lag_ms <= MAX_FOLLOWER_LAG_MS
+            && (self.leader)
+                .is_none_or(|leader| !node.is_distant(self.nodes[leader].get_round_trip()))
             && node.report.is_some_and(|report| {
                 report.is_ready
                     && report.leader == self.leader
@@ -239,11 +255,18 @@ impl Router {
     /// Integrates the excess load of the client's zone. The nodes report smoothed rates, so
     /// choosing the less loaded node for each request would oscillate.
     fn update_spill_fraction(&mut self, elapsed: Duration) {
+        let eligible = (self.nodes.iter()).filter(|node| node.is_eligible(Timestamp::MAX));
+        let nearest_round_trip = eligible
+            .clone()
+            .map(Node::get_round_trip)
+            .min()
+            .unwrap_or_default();
         let get_mean_load = |only_local: bool| {
-            let (sum, count) = self
-                .nodes
-                .iter()
-                .filter(|node| node.is_eligible(Timestamp::MAX) && (node.is_local || !only_local))
+            let (sum, count) = eligible
+                .clone()
+                .filter(|node| {
+                    !node.is_distant(nearest_round_trip) && (node.is_local || !only_local)
+                })
                 .filter_map(|node| node.report)
                 .fold((0.0, 0.0), |(sum, count), report| {
                     (sum + f64::from(report.reads_per_second), count + 1.0)
@@ -272,10 +295,15 @@ impl Router {
                 && allowed.clone().filter(is_ready).count() >= MIN_NODES_TO_EXCLUDE_LEADER
         });
         let allowed = allowed.filter(|&index| Some(index) != excluded);
-        let eligible: Candidates = allowed
+        let mut eligible: Candidates = allowed
             .clone()
             .filter(|&index| self.nodes[index].is_eligible(minimum))
             .collect();
+        let round_trips = eligible
+            .iter()
+            .map(|&index| self.nodes[index].get_round_trip());
+        let nearest_round_trip = round_trips.min().unwrap_or_default();
+        eligible.retain(|index| !self.nodes[*index].is_distant(nearest_round_trip));
         let selected = if eligible.is_empty() {
             self.select_fallback(allowed, rng)?
         } else {
@@ -453,6 +481,7 @@ mod tests {
         Report {
             received_at: now,
             silence: Duration::ZERO,
+            round_trip: Duration::ZERO,
             is_ready: true,
             watermark: Timestamp::from_unix_millis(NOW_MS - lag_ms),
             reads_per_second: 0,
@@ -491,6 +520,22 @@ mod tests {
         let counts = count_reads(&mut create_router(&reports, now), NEWEST, 7000);
         assert_eq!(counts[..5], [0; 5]);
         assert!(counts[5..].iter().all(|count| count.abs_diff(1000) < 10));
+    }
+
+    #[test]
+    fn a_distant_node_gets_requests_only_if_no_nearer_one_is_eligible() {
+        let now = Instant::now();
+        let mut reports = [1, 5, 80].map(|round_trip_ms| Report {
+            round_trip: Duration::from_millis(round_trip_ms),
+            ..create_report(now, 0)
+        });
+        let mut router = create_router(&reports.map(Some), now);
+        assert_eq!(count_reads(&mut router, NEWEST, 100), [50, 50, 0]);
+        reports[1].is_ready = false;
+        assert_eq!(list_write_targets(&mut router, &mut reports, 30_000), [0]);
+        reports[0].is_ready = false;
+        let mut router = create_router(&reports.map(Some), now);
+        assert_eq!(count_reads(&mut router, NEWEST, 100), [0, 0, 100]);
     }
 
     #[test]

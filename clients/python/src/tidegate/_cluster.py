@@ -276,6 +276,8 @@ class Cluster:
         is_suspect = (connection.unanswered_since or 0.0) > member.pinged_at
         is_urgent = is_busy or is_suspect or is_leader_silent
         interval = _MIN_PING_INTERVAL_SECONDS if is_urgent else _MAX_PING_INTERVAL_SECONDS
+        # Only a ping that follows a pause can correct the round trip.
+        interval = max(interval, connection.round_trip.seconds)
         if now - max(member.pinged_at, connection.received_at) >= interval:
             member.pinged_at, member.request_count_at_ping = now, self._request_count
             connection.send_ping()

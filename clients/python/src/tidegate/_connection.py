@@ -20,6 +20,7 @@ from tidegate import _messages_pb2 as messages
 from tidegate._binding import ClusterBinding
 from tidegate._download import Download, find_incomplete_response
 from tidegate._errors import ErrorCode, TidegateError, convert_error, create_argument_error
+from tidegate._round_trip import RoundTripMeter
 from tidegate._stream import Credentials, Stream, StreamError
 from tidegate._upload import Upload
 
@@ -39,6 +40,7 @@ class Connection:
         state: The node's last reported state, or `None` while disconnected.
         received_at: When `state` arrived.
         unanswered_since: When the first frame after the node's last one was sent.
+        round_trip: The distance to the node of the current stream.
         foreign_cluster_id: The other cluster that the last attempt to connect has found at `url`.
         connect_error: Why the last attempt to connect failed, or `None` if it succeeded.
         download: The large response that is arriving.
@@ -58,6 +60,7 @@ class Connection:
         self.state: messages.NodeState | None = None
         self.received_at = 0.0
         self.unanswered_since: float | None = None
+        self.round_trip = RoundTripMeter()
         self.foreign_cluster_id: int | None = None
         self.connect_error: TidegateError | None = None
         self.download: Download | None = None
@@ -229,8 +232,12 @@ class Connection:
             while self._queue and byte_count + len(self._queue[0][1]) <= _MAX_FRAME_BYTES:
                 frames.append(self._queue.popleft()[1])
                 byte_count += len(frames[-1])
-            if self.unanswered_since is None:
-                self.unanswered_since = time.monotonic()
+            now, is_answered = time.monotonic(), self.unanswered_since is None
+            # The requests of this frame have callbacks too.
+            is_idle = is_answered and len(self._callbacks) <= len(frames) - frames.count(b"")
+            self.round_trip.record_frame(now, is_idle=is_idle)
+            if is_answered:
+                self.unanswered_since = now
             self.upload.record_frame(byte_count)
         return b"".join(frames)
 
@@ -283,6 +290,7 @@ class Connection:
     def _dispatch_frame(self, frame: messages.ResponseFrame) -> None:
         with self._lock:
             self.received_at, self.unanswered_since = time.monotonic(), None
+            self.round_trip.record_answer(self.received_at)
             self.state, self.foreign_cluster_id = frame.state, None
             self.connect_error, self.download = None, None
             outcomes: list[tuple[int, Outcome]] = [(item.id, item) for item in frame.responses]
@@ -318,6 +326,7 @@ class Connection:
             self.foreign_cluster_id = self._peer_cluster_id if self.state is None else None
             self._peer_cluster_id = None
             self._stream, self.state, self.unanswered_since = None, None, None
+            self.round_trip = RoundTripMeter()
         for id, callback in callbacks.items():
             if id not in unsent_ids:
                 message = f"lost the connection to {self.url}: {cause}"

@@ -18,6 +18,7 @@ _WRITE_RESPONSE_TIMEOUT_SECONDS = 1.0
 _CURRENT_LAG_MS = 20
 _MAX_LAG_MS = 1000
 _STALL_LIMIT_SECONDS = 0.02
+_MAX_EXTRA_ROUND_TRIP_SECONDS = 0.02
 _QUEUE_MARGIN = 16
 _ZONE_LOAD_TOLERANCE = 1.05
 _MIN_BALANCED_READS_PER_SECOND = 500
@@ -53,6 +54,11 @@ class Member:
         """Return whether the node has stopped short of its target, as during an election."""
         target, seen_at = self.target
         return watermark < target and self.connection.received_at >= seen_at + _STALL_LIMIT_SECONDS
+
+    def is_distant(self, nearest: "Member", zone: str | None) -> bool:
+        """Return whether the node is outside `zone`, and much farther than `nearest`."""
+        extra_seconds = self.connection.round_trip.seconds - nearest.connection.round_trip.seconds
+        return self.zone != zone and extra_seconds > _MAX_EXTRA_ROUND_TRIP_SECONDS
 
     def get_state(self, now: float, silence_limit: float) -> messages.NodeState | None:
         """Return the reported state, unless a frame has been unanswered for `silence_limit`."""
@@ -107,6 +113,7 @@ def select_for_write(
         member
         for member in members
         if member is not leader
+        and not member.is_distant(leader, zone)
         and (state := member.get_state(now, _FOLLOWER_RESPONSE_TIMEOUT_SECONDS))
         and state.is_ready
         and state.leader_id == leader.node_id
@@ -151,6 +158,8 @@ def select_for_read(
             eligible.append(member)
     if not eligible:
         return select_fallback(members, now)
+    nearest = min(eligible, key=lambda member: member.connection.round_trip.seconds)
+    eligible = [member for member in eligible if not member.is_distant(nearest, zone)]
     if local := [member for member in eligible if member.zone == zone]:
         mean_load = fmean(serving[member].reads_per_second for member in eligible)
         limit = max(mean_load * _ZONE_LOAD_TOLERANCE, _MIN_BALANCED_READS_PER_SECOND)
