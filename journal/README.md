@@ -76,6 +76,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A write must have a `request_id`](decisions/log/required-request-id.md)
 - [Rejoining while voters are silent](decisions/log/silent-voters.md)
 - [Replacing a slow leader](decisions/log/slow-leader.md)
+- [Standbys, and the replacement of a lost voter](decisions/log/standbys.md)
 - [Spreading large entries over many links](decisions/log/striped-replication.md)
 - [Commit timestamps and freshness](decisions/log/timestamps.md)
 - [The Raft term in tokens](decisions/log/token-terms.md)

@@ -55,7 +55,7 @@ metadata:
   name: tidegate
   labels: { app.kubernetes.io/name: tidegate }
 spec:
-  # Scaling changes no membership. See "Change the replica count" in docs/guides/kubernetes.md.
+  # Further pods are standbys. See "Change the replica count" in docs/guides/kubernetes.md.
   replicas: 3
   serviceName: tidegate-nodes
   # No pod is ready without a quorum, so OrderedReady would never start the second pod.
@@ -108,6 +108,8 @@ spec:
               value: https://$(POD_NAME).$(DOMAIN):7420
             # Without seeds, tidegate-0 would found a new database on an empty volume.
             - { name: TIDEGATE_CONFIG, value: /etc/tidegate/config/tidegate.toml }
+            # A pod that init.yaml does not name joins as a standby.
+            - { name: TIDEGATE_STANDBY, value: "true" }
             - { name: TIDEGATE_LOG_FORMAT, value: json }
             - { name: TIDEGATE_TLS_CERT, value: /etc/tidegate/tls/tls.crt }
             - { name: TIDEGATE_TLS_KEY, value: /etc/tidegate/tls/tls.key }
@@ -137,8 +139,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+          # The disruption budget counts ready pods, so one with a space alarm must not be ready.
           readinessProbe:
-            httpGet: { path: /readyz, port: https, scheme: HTTPS }
+            httpGet: { path: /readyz/quorum, port: https, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 3

@@ -14,6 +14,6 @@ The check for a stable membership looked at another log, the newest among the re
 The same holds from twelve voters to eleven, and for a replacement at five or eleven. The models build the rule from the membership itself, so they could not show it.
 
 **Fix.** No partial round starts, and none gives a fence, unless the awaited voters are the only voter set of the newest log's membership. The node otherwise waits for all voters, as during any change.
-Asking only the membership's voters would wait less, but no model has a leaving voter together with a silent one.
+Asking only the membership's voters would wait less, but has not been checked.
 
-**Test.** `a_leaving_voter_prevents_a_partial_round`.
+**Test.** `a_leaving_voter_prevents_a_partial_round`. `leaving_voter_model.rs` finds the loss under the earlier rule, and none in 52,268 states of removals from 6 and 7 voters and replacements among 5 and 6.

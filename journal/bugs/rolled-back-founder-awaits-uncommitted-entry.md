@@ -11,7 +11,7 @@ Both voter sets needed its vote.
 **Fix.** The lost entry bounds the fence only while the newest reported log has at most one other voter.
 
 With two other voters, the next membership keeps one of them, so no later entry commits without a peer. That peer reports the entry or a later membership, unless its disk is old too.
-Entries from the time as the only voter precede the growth, which a peer has stored. The bound is also absent after a reboot, so the promise for a minority of old disks never rested on it. No model checks this argument.
+Entries from the time as the only voter precede the growth, which a peer has stored. The bound is also absent after a reboot, so the promise for a minority of old disks never rested on it. `founder_model.rs` finds no loss in 739,347 states of four nodes and six entries, and finds the one below.
 
 **A first fix lost writes.** Commit 1f3afaa7 dropped the bound with one other voter too, and assumed that a return to one voter needs that peer. It does not: the removal has one entry, which the remaining voter commits by itself.
 The founder removed its peer, confirmed a write, and started from the old copy. The removed peer had the newest log, so both recovered the membership of two and accepted writes, although the flush record showed the loss.

@@ -41,6 +41,10 @@ struct FaultsArgs {
     /// Number of replicas
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=24))]
     replicas: u8,
+    /// Number of further replicas that start as standbys, and replace voters that are down for 3 s
+    #[arg(long, default_value_t = 0, value_name = "N", conflicts_with_all = ["shards", "upgrade_from"],
+          value_parser = value_parser!(u8).range(..=24))]
+    standbys: u8,
     /// Number of shards; with it, each replica is a log node and S x C index nodes
     #[arg(long, value_name = "S", value_parser = value_parser!(u16).range(1..=1024))]
     shards: Option<u16>,
@@ -143,6 +147,8 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
             .retain(|fault| args.replicas >= 3 || !fault.loses_data());
         args.faults
             .retain(|fault| args.shards.is_some() || !fault.changes_shard_map());
+        args.faults
+            .retain(|fault| fault.allows_standby_count(args.standbys.into()));
         let may_resize = args.replicas >= 3 && args.shards.is_none();
         args.faults
             .retain(|fault| may_resize || !fault.resizes_cluster());
@@ -153,6 +159,7 @@ async fn run_local_faults(mut args: FaultsArgs) -> Result<Outcome> {
         args.upgrade_from.as_ref().unwrap_or(&binary),
         args.replicas.into(),
     );
+    cluster.standby_count = args.standbys.into();
     if let Some(shard_count) = args.shards {
         cluster = cluster.with_shards(shard_count.into(), args.copies.into());
     }

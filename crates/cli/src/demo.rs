@@ -74,6 +74,7 @@ pub async fn run() -> anyhow::Result<()> {
     let planner = NodePlanner {
         directory: directory.path(),
         scheme: "http",
+        standby_ports: &[],
         extra_seed_urls: &[],
         log_ports: &Vec::from_iter(reservation.ports.clone().take(REPLICA_COUNT)),
     };

@@ -13,6 +13,9 @@ pub async fn run(args: NodeArgs) -> anyhow::Result<()> {
     for node in response["nodes"].as_array().into_iter().flatten() {
         let node_id = node["node_id"].as_str().unwrap_or_default();
         match node["error"].as_str() {
+            None if node["is_deferred"] == true => println!(
+                "{node_id}: deferred: it is lost, and its disk keeps the data until it returns"
+            ),
             None => println!("{node_id}: purged"),
             Some(error) => println!("{node_id}: failed: {error}"),
         }

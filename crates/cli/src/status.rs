@@ -293,9 +293,13 @@ fn describe_report(status: &NodeStatus, member: &MemberStatus) -> (&'static str,
         }
         Some(..=MAX_REPORT_AGE_MS) => {
             let is_leader = status.leader_id.as_ref() == Some(&member.node_id);
-            let readiness = describe_readiness(member.is_ready && member.is_voter);
+            let readiness =
+                describe_readiness(member.is_ready && (member.is_voter || member.is_learner));
             let state = format!("{readiness} (reported by {observer})");
-            (describe_role(is_leader, member.is_voter), state)
+            (
+                describe_role(is_leader, member.is_voter, member.is_learner),
+                state,
+            )
         }
         _ => (
             "-",
@@ -306,14 +310,16 @@ fn describe_report(status: &NodeStatus, member: &MemberStatus) -> (&'static str,
 
 fn get_role(status: &NodeStatus) -> &'static str {
     let is_leader = status.leader_id.as_ref() == Some(&status.node_id);
-    describe_role(is_leader, status.is_voter)
+    describe_role(is_leader, status.is_voter, status.is_standby)
 }
 
-fn describe_role(is_leader: bool, is_voter: bool) -> &'static str {
+fn describe_role(is_leader: bool, is_voter: bool, is_standby: bool) -> &'static str {
     if is_leader {
         "leader"
     } else if is_voter {
         "follower"
+    } else if is_standby {
+        "standby"
     } else {
         "recovering"
     }
@@ -323,10 +329,15 @@ fn is_index_node(status: &NodeStatus) -> bool {
     status.role == "index"
 }
 
-/// A log node counts as ready once it also votes, because only then may the next one restart.
+/// Returns whether the node of `status` votes, or is a standby that could be promoted.
+pub fn has_rejoined(status: &NodeStatus) -> bool {
+    status.is_voter || (status.is_standby && status.recovery_cause.is_none())
+}
+
+/// A log node counts as ready once it has also rejoined, because only then may the next one restart.
 pub fn describe_state(status: &NodeStatus) -> String {
     let readiness =
-        describe_readiness(status.is_ready && (status.is_voter || is_index_node(status)));
+        describe_readiness(status.is_ready && (has_rejoined(status) || is_index_node(status)));
     let details = status.catch_up.as_ref().map(describe_progress);
     let checksum_problem = status
         .checksum

@@ -85,7 +85,7 @@ async fn check_long_vector_faults(first_index: usize) -> Result<()> {
     let mut faults = Vec::from(<Fault as clap::ValueEnum>::value_variants());
     faults.retain(|fault| !matches!(fault, Fault::Reshard | Fault::IndexNodeChange));
     // With three replicas, no voter would stay down.
-    faults.retain(|&fault| fault != Fault::RebootWithVotersDown);
+    faults.retain(|&fault| fault != Fault::RebootWithVotersDown && fault.allows_standby_count(0));
     faults.retain(|fault| {
         !MEMBERSHIP_HISTORY_FAULTS.contains(fault) && !RECOVERY_FAULTS.contains(fault)
     });
@@ -250,6 +250,19 @@ async fn serves_again_after_restarts_with_a_zone_down() -> Result<()> {
 #[tokio::test]
 async fn serves_again_after_reboots_with_voters_down() -> Result<()> {
     check_faults(6, 18, &[Fault::RebootWithVotersDown]).await
+}
+
+#[tokio::test]
+async fn keeps_promises_while_standbys_replace_voters() -> Result<()> {
+    let mut cluster = ClusterOptions::new(BINARY, 3);
+    cluster.standby_count = 3;
+    let faults = [
+        Fault::LostVoter,
+        Fault::LostVoter,
+        Fault::Partition,
+        Fault::FullRestart,
+    ];
+    check_cluster(cluster, 19, &faults).await
 }
 
 #[tokio::test]

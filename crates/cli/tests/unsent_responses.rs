@@ -47,6 +47,8 @@ async fn index_node_refuses_a_large_response_beyond_the_limit() -> Result<()> {
         cluster_secret: None,
         log_retention_bytes: None,
         deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+        is_standby: false,
+        member_timeout: NodeConfig::DEFAULT_MEMBER_TIMEOUT,
         forwarding: Default::default(),
         shard_api_key: None,
     })?

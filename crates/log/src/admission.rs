@@ -18,7 +18,6 @@
 
 mod emptied_voters;
 mod partial_rounds;
-mod voter_sets;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,7 +35,6 @@ use tokio::time::Instant;
 pub(crate) use self::emptied_voters::{MemberLog, find_emptied_majority};
 use self::partial_rounds::fetch_run_reports;
 pub(crate) use self::partial_rounds::{RunAnswer, report_run};
-use self::voter_sets::{can_commit_alone, find_evidence_rule};
 use crate::branch::{Branch, ReportedBranches};
 use crate::config::{Member, ReplicaId};
 use crate::consensus::Consensus;
@@ -44,12 +42,13 @@ use crate::context::Context;
 use crate::forks::{find_report_url, has_forked, report_fork};
 use crate::history::check_log_not_forked;
 use crate::markers::{Marker, MissingEntries};
-use crate::member_history::MemberHistory;
+use crate::member_history::{MemberHistory, remove_dispensable_standbys};
 use crate::raft_types::{StoredMembership, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
 use crate::rejoin::{
     EvidenceRule, Fence, LogPosition, MemberReport, PartialRejoin, RecordId, RecordReport,
-    RoundConditions, RunReports, Waiver, find_latest_records, find_valid_confirmations,
+    RoundConditions, RunReports, Waiver, can_commit_alone, find_evidence_rule, find_latest_records,
+    find_valid_confirmations,
 };
 use crate::report_delivery::send_report_to_quorum;
 use crate::status::RecoveryCause;
@@ -334,7 +333,9 @@ impl RejoinCoordinator<'_> {
         let (silent_voters, voters): (Vec<_>, Vec<_>) = voters
             .filter_map(|voter| self.members.get(voter).cloned())
             .partition(|voter| self.failed_urls.contains(&voter.url));
-        let rule = find_evidence_rule(&newest.membership, &newest.report.voters)?;
+        let position = newest.membership.log_id().map(to_position)?;
+        let voter_sets = newest.membership.membership().get_joint_config();
+        let rule = find_evidence_rule(position, voter_sets, &newest.report.voters)?;
         let (fence, waiver_epoch) = {
             let rejoin = self.consensus.rejoin.lock();
             (rejoin.get_fence(), rejoin.get_waiver_epoch())
@@ -351,8 +352,10 @@ impl RejoinCoordinator<'_> {
             && self.context.required_version.get() >= ClusterVersion::V5
             && self.context.identity.get_cluster_id().is_some()
             && self.is_listed()
+            // A standby loses nothing by waiting for a leader, and its rounds raise the voters' terms.
+            && newest.report.voters.contains(&self.context.get_replica())
             && !self.is_discovering_peers()
-            && (self.list_silent_seeds().iter())
+            && (self.list_awaited_seeds().iter())
                 .all(|url| silent_voters.iter().any(|voter| voter.url == *url))
             && self.find_emptied_majority().is_none();
         is_due.then_some((rule, voters))
@@ -618,13 +621,24 @@ impl RejoinCoordinator<'_> {
             .collect()
     }
 
+    /// Returns [`Self::list_silent_seeds`] without the standbys that have failed to answer, if a
+    /// recovery can do without them.
+    fn list_awaited_seeds(&self) -> BTreeSet<String> {
+        let (mut failed_urls, pending_urls): (BTreeSet<_>, BTreeSet<_>) =
+            (self.list_silent_seeds().into_iter()).partition(|url| self.failed_urls.contains(url));
+        if let Some(newest) = &self.newest {
+            remove_dispensable_standbys(self.context, &newest.membership, &mut failed_urls);
+        }
+        &failed_urls | &pending_urls
+    }
+
     /// A cluster that has only its first entry may have seeds that do not exist yet.
     fn is_awaiting_seeds(&self) -> bool {
         let newest_log = self
             .newest
             .as_ref()
             .and_then(|newest| newest.report.last_log);
-        !self.list_silent_seeds().is_empty()
+        !self.list_awaited_seeds().is_empty()
             && newest_log
                 .max(self.missing.last_log)
                 .is_some_and(|last| last.index > 0)
@@ -735,8 +749,9 @@ impl RejoinCoordinator<'_> {
     /// The disk can be a copy from before the cluster grew, so the newest log decides.
     fn find_lost_sole_commit(&self) -> Option<LogPosition> {
         let replica = self.context.get_replica();
-        let may_be_committed = (self.newest.as_ref())
-            .is_none_or(|newest| can_commit_alone(&newest.membership, replica));
+        let may_be_committed = (self.newest.as_ref()).is_none_or(|newest| {
+            can_commit_alone(newest.membership.membership().get_joint_config(), replica)
+        });
         (self.missing.last_log).filter(|_| self.was_sole_voter && may_be_committed)
     }
 
@@ -786,7 +801,7 @@ impl RejoinCoordinator<'_> {
                 RecoveryCause::AwaitingMembers(missing.into_iter().collect())
             }
             Some(_) if self.is_awaiting_seeds() => {
-                RecoveryCause::AwaitingSeeds(self.list_silent_seeds().into_iter().collect())
+                RecoveryCause::AwaitingSeeds(self.list_awaited_seeds().into_iter().collect())
             }
             Some(_) if self.lacks_source() && !self.is_loss_accepted => {
                 RecoveryCause::MissingEntries

@@ -85,6 +85,10 @@ pub struct LogConfig {
     /// A node with no seeds and no stored cluster founds a one-replica cluster. A node with
     /// seeds never founds one by itself.
     pub seed_urls: Vec<String>,
+    /// Makes a node that the cluster of its seeds does not list join it as a standby.
+    pub is_standby: bool,
+    /// How long a member may take no entries before a standby of its zone gets its vote.
+    pub member_timeout: Duration,
     /// How long a node whose disk may be an older copy waits for connections from members that
     /// neither that disk nor the seeds name. A rejoin through a leader does not wait.
     pub peer_discovery_period: Duration,
@@ -113,6 +117,9 @@ impl LogConfig {
     pub const DEFAULT_OUTAGE_RETENTION_BYTES: u64 = 64 << 30;
     /// The default of [`Self::transfer_bytes_per_second`].
     pub const DEFAULT_TRANSFER_BYTES_PER_SECOND: u64 = 256 << 20;
+    /// The default of [`Self::member_timeout`]. It is short because a replacement copies no data, and
+    /// the replaced voter stays as a standby.
+    pub const DEFAULT_MEMBER_TIMEOUT: Duration = Duration::from_secs(60);
     /// The default of [`Self::peer_discovery_period`]. A peer closes a silent connection after 3 s,
     /// and opens another for its next ping, at most 0.5 s later.
     pub const DEFAULT_PEER_DISCOVERY_PERIOD: Duration =
@@ -125,6 +132,8 @@ impl LogConfig {
             flush_record_directory: crate::host::find_memory_directory(),
             member,
             seed_urls: Vec::new(),
+            is_standby: false,
+            member_timeout: Self::DEFAULT_MEMBER_TIMEOUT,
             peer_discovery_period: Self::DEFAULT_PEER_DISCOVERY_PERIOD,
             cluster_secret: None,
             retention_bytes: Self::DEFAULT_RETENTION_BYTES,

@@ -38,6 +38,7 @@ use crate::rejoin::{RecordId, get_epoch, get_first_term};
 use crate::replication::{FragmentStore, ReplicationRouter};
 use crate::required_version::RequiredVersion;
 use crate::service;
+use crate::standby::Absences;
 use crate::status::{LogStatus, RecoveryCause, TransferProgress};
 use crate::transfer::{Leases, LoggedMembership};
 use crate::transport::{
@@ -74,6 +75,7 @@ pub(crate) struct Context {
     pub(crate) is_log_forked: AtomicBool,
     pub(crate) intervals: Intervals,
     pub(crate) gossip: Gossip,
+    pub(crate) absences: Absences,
     pub(crate) freshness: Freshness,
     pub(crate) checksums: Checksums,
     pub(crate) queue: CommandQueue,
@@ -137,6 +139,7 @@ impl Context {
             identity: Identity::default(),
             clock: ClusterClock::new(faults.subscribe()),
             gossip: Gossip::new(config.member.replica, view.subscribe()),
+            absences: Absences::default(),
             member_history: watch::Sender::new(
                 MemberHistory::read_file(&config.directory)?.unwrap_or_default(),
             ),
@@ -318,8 +321,7 @@ impl Context {
         let view = self.view.borrow().clone();
         let replica = self.get_replica();
         let consensus = self.consensus.load_full();
-        let is_catching_up =
-            !view.is_voter(replica) || consensus.as_deref().is_some_and(is_behind_retained_log);
+        let is_catching_up = consensus.as_deref().is_some_and(is_behind_retained_log);
         let recovery_cause =
             self.get_recovery_cause()
                 .or(match is_listed(&view.membership, &self.config.member) {
@@ -339,7 +341,7 @@ impl Context {
             learners: view.membership.membership().non_write_voter_ids().collect(),
             leader: view.leader,
             term: 0,
-            is_voter: recovery_cause.is_none(),
+            is_voter: recovery_cause.is_none() && view.is_voter(replica),
             recovery_cause,
             round_trips: self.health.list_round_trips(),
             transfer: self.transfer_progress.lock().clone(),

@@ -24,6 +24,7 @@ pub(crate) const MAX_LIVE_REPORT_AGE: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GossipItem {
     replica: ReplicaId,
+    /// Whether the node is admitted, which a standby can be too.
     is_voter: bool,
     next_index: Option<u64>,
     pub(crate) report: NodeReport,
@@ -155,13 +156,39 @@ impl Gossip {
 
     /// Returns whether `replica` is up, has space and runs its log.
     pub(crate) fn is_accepting_entries(&self, replica: ReplicaId) -> bool {
-        self.collect_items(|other| other == replica)
-            .iter()
-            .any(|item| {
-                item.age < MAX_LIVE_REPORT_AGE
-                    && item.next_index.is_some()
-                    && item.report.space_alarm.is_none()
-            })
+        self.find_live_item(replica)
+            .is_some_and(|item| item.next_index.is_some() && item.report.space_alarm.is_none())
+    }
+
+    /// Returns whether `replica` is up and runs its log.
+    pub(crate) fn is_running_log(&self, replica: ReplicaId) -> bool {
+        self.find_live_item(replica)
+            .is_some_and(|item| item.next_index.is_some())
+    }
+
+    /// Returns whether `replica` is up.
+    pub(crate) fn is_reporting(&self, replica: ReplicaId) -> bool {
+        self.find_live_item(replica).is_some()
+    }
+
+    fn find_live_item(&self, replica: ReplicaId) -> Option<GossipItem> {
+        let item = self.collect_items(|other| other == replica).pop();
+        item.filter(|item| item.age < MAX_LIVE_REPORT_AGE)
+    }
+
+    /// Returns the standbys that are up and admitted, serve reads and have space, the least lagging first.
+    pub(crate) fn list_ready_standbys(&self) -> Vec<ReplicaId> {
+        let mut items = self.collect_items(|_| true);
+        let view = self.view.borrow();
+        items.retain(|item| {
+            view.is_standby(item.replica)
+                && item.age < MAX_LIVE_REPORT_AGE
+                && item.is_voter
+                && item.report.is_ready
+                && item.report.space_alarm.is_none()
+        });
+        items.sort_by_key(|item| item.report.lag_ms);
+        items.into_iter().map(|item| item.replica).collect()
     }
 
     /// See [`is_indexing_overloaded`].

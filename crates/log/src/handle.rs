@@ -266,6 +266,24 @@ impl ReplicatedLog {
         self.context.list_members()
     }
 
+    /// Returns those of [`Self::list_members`] that are no standbys.
+    pub fn list_voters(&self) -> Vec<Member> {
+        let (mut members, view) = (self.list_members(), self.context.view.borrow());
+        members.retain(|member| !view.is_standby(member.replica));
+        members
+    }
+
+    /// Returns whether `replica` is silent, and has taken no entries for [`LogConfig::member_timeout`].
+    pub fn is_member_lost(&self, replica: ReplicaId) -> bool {
+        crate::standby::is_lost(&self.context, replica)
+    }
+
+    /// Commits `value` under the metadata `key`. It returns `FAILED_PRECONDITION` if this node has yet
+    /// to apply an earlier update of `key`.
+    pub async fn set_metadata(&self, key: &str, value: &[u8], deadline: Instant) -> Result<()> {
+        crate::metadata::set_metadata(&self.context, key, Some(value), deadline).await
+    }
+
     /// Returns the identity of this node's rows, or `None` until the node belongs to a cluster.
     pub fn get_cluster_identity(&self) -> Option<ClusterIdentity> {
         self.context.identity.get()
@@ -353,6 +371,12 @@ impl ReplicatedLog {
     /// [may grow the data](crate::may_grow_data) must then not be proposed.
     pub fn find_blocking_space_alarm(&self) -> Option<(ReplicaId, crate::Resource)> {
         self.context.gossip.find_blocking_space_alarm()
+    }
+
+    /// Returns whether this voter has a space alarm while the other voters are a quorum without one.
+    pub fn is_excluded_by_space_alarm(&self) -> bool {
+        let is_voter = (self.context.view.borrow()).is_voter(self.context.get_replica());
+        is_voter && crate::space::should_resign(&self.context)
     }
 
     /// Returns whether an exceeded disk quota has stopped the log since the last call.
@@ -479,7 +503,7 @@ impl ReplicatedLog {
     }
 }
 
-fn make_stopped_error(_: RecvError) -> Error {
+pub(crate) fn make_stopped_error(_: RecvError) -> Error {
     Error::outcome_unknown("the node stopped before the write's result was known")
 }
 

@@ -1,6 +1,6 @@
 //! The replicated commit log.
 //!
-//! One Raft group (openraft), in which every replica votes, orders all commands. A node accepts a
+//! One Raft group (openraft), in which every replica but the standbys votes, orders all commands. A node accepts a
 //! command, batches it with others and sends the batch to the leader. The leader appends it as one
 //! entry with a proposed timestamp. Every replica applies committed entries to its row store,
 //! which gives each command max(previous + 1, proposed).
@@ -49,6 +49,7 @@ mod leadership;
 mod markers;
 mod member_history;
 mod membership;
+mod metadata;
 mod pacer;
 mod preconditions;
 mod prefetch;
@@ -68,6 +69,7 @@ mod runtime;
 mod seeds;
 mod service;
 mod space;
+mod standby;
 mod state_machine;
 mod status;
 #[cfg(all(test, target_os = "linux"))]

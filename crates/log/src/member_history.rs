@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
+use tidegate_core::ClusterVersion;
 use tidegate_store::file::FileFormat;
 
 use crate::context::Context;
@@ -87,6 +88,21 @@ fn build_record(membership: &StoredMembership) -> MembershipRecord<String> {
             .collect(),
         voter_sets: membership.membership().get_joint_config().clone(),
         ..MembershipRecord::default()
+    }
+}
+
+/// See [`MembershipRecords::remove_dispensable_standbys`]. Below cluster version 5, changes are checked
+/// as if a recovery awaited every seed.
+pub(crate) fn remove_dispensable_standbys(
+    context: &Context,
+    membership: &StoredMembership,
+    silent_seeds: &mut BTreeSet<String>,
+) {
+    if context.required_version.get() >= ClusterVersion::V5
+        && let Some(position) = membership.log_id().map(to_position)
+    {
+        let records = &context.member_history.borrow().memberships;
+        records.remove_dispensable_standbys(silent_seeds, position, &build_record(membership));
     }
 }
 

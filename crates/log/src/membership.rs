@@ -189,11 +189,19 @@ async fn check_proposed_voters(
     Ok(witness_check)
 }
 
+/// What a change does with the voter that it names.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ReplacedVoter {
+    IsRemoved,
+    BecomesStandby,
+}
+
 /// Carries out `change` on the leader.
 pub(crate) async fn change_membership(
     context: Arc<Context>,
     consensus: Arc<Consensus>,
     change: MembershipChange,
+    replaced_voter: ReplacedVoter,
 ) -> Result<()> {
     let checked_voters = BTreeSet::from_iter(context.view.borrow().membership.voter_ids());
     let PreparedChange {
@@ -208,6 +216,9 @@ pub(crate) async fn change_membership(
         return Err(make_interrupted_error("another change was made meanwhile"));
     }
     let removed_learner = removed.filter(|replica| !voters.remove(replica) && added != removed);
+    if removed_learner.is_some() && replaced_voter == ReplacedVoter::BecomesStandby {
+        return Err(make_interrupted_error("another change was made meanwhile"));
+    }
     voters.extend(added);
 
     wait_for_live_quorum(&context, &consensus, &voters, added, &witness_check).await?;
@@ -234,7 +245,14 @@ pub(crate) async fn change_membership(
             ChangeMembers::ReplaceAllVoters(voters.clone()),
         ]),
     };
-    let final_step = commit_final_entry(&context, &consensus, change, &voters, previous);
+    let final_step = commit_final_entry(
+        &context,
+        &consensus,
+        change,
+        replaced_voter,
+        &voters,
+        previous,
+    );
     run_change_step(&context, &consensus, is_own_removal, final_step).await?;
     tracing::info!(?added, ?removed, "changed the membership");
     Ok(())
@@ -279,7 +297,74 @@ async fn finish_addition(
     let witness_check = check_proposed_voters(context, None, None).await?;
     wait_for_live_quorum(context, consensus, &voters, None, &witness_check).await?;
     let change = ChangeMembers::ReplaceAllVoters(voters.clone());
-    commit_final_entry(context, consensus, change, &voters, *joint.log_id()).await
+    let previous = *joint.log_id();
+    commit_final_entry(
+        context,
+        consensus,
+        change,
+        ReplacedVoter::IsRemoved,
+        &voters,
+        previous,
+    )
+    .await
+}
+
+/// Makes the node at `url` a standby, unless it is a member. It does not wait for its catch-up.
+pub(crate) async fn add_nonvoting_member(
+    context: &Arc<Context>,
+    consensus: &Consensus,
+    url: &str,
+) -> Result<()> {
+    let member = check_new_node(context, consensus, url, None).await?;
+    if context.view.borrow().get_member(member.replica).is_some() {
+        return Ok(());
+    }
+    let select_change = |view: &ClusterView| {
+        (view.get_member(member.replica).is_none())
+            .then(|| ChangeMembers::SetNodes(list_changed_nodes(context, view, &member)))
+    };
+    change_nonvoting_members(context, consensus, select_change).await?;
+    // A recovery awaits a standby that only one entry lists.
+    let repeat_membership = |_: &ClusterView| Some(ChangeMembers::AddNodes(BTreeMap::new()));
+    change_nonvoting_members(context, consensus, repeat_membership).await
+}
+
+/// Removes `replica` if it is a standby.
+pub(crate) async fn remove_nonvoting_member(
+    context: &Context,
+    consensus: &Consensus,
+    replica: ReplicaId,
+) -> Result<()> {
+    let select_change = |view: &ClusterView| {
+        (view.is_standby(replica)).then(|| ChangeMembers::RemoveNodes([replica].into()))
+    };
+    change_nonvoting_members(context, consensus, select_change).await
+}
+
+/// Commits the change that `select_change` returns, if any. It keeps the voters, and so needs no witness.
+async fn change_nonvoting_members(
+    context: &Context,
+    consensus: &Consensus,
+    select_change: impl FnOnce(&ClusterView) -> Option<ChangeMembers<ReplicaId, Member>>,
+) -> Result<()> {
+    let _change_guard = consensus.membership_change_lock.lock().await;
+    let view = context.view.borrow().clone();
+    let Some(change) = select_change(&view) else {
+        return Ok(());
+    };
+    // Raft would finish that change without its checks.
+    if view.membership.membership().get_joint_config().len() > 1 {
+        return Err(make_precondition_error(
+            "a change of the voters is unfinished",
+        ));
+    }
+    let previous = *view.membership.log_id();
+    let changed = (consensus.raft).change_membership_if(change, true, require_membership(previous));
+    changed.await.map_err(make_interrupted_error)?;
+    // The next holder of the lock starts from the view.
+    let updated = context.wait_for_view(|view| *view.membership.log_id() != previous);
+    let updated = tokio::time::timeout(LIVENESS_TIMEOUT, updated).await;
+    updated.map(drop).map_err(make_interrupted_error)
 }
 
 /// Commits `change`, which leaves `voters`, after the membership entry `previous`.
@@ -287,11 +372,13 @@ async fn commit_final_entry(
     context: &Arc<Context>,
     consensus: &Consensus,
     change: ChangeMembers<ReplicaId, Member>,
+    replaced_voter: ReplacedVoter,
     voters: &BTreeSet<ReplicaId>,
     previous: Option<LogId>,
 ) -> Result<()> {
+    let is_retained = replaced_voter == ReplacedVoter::BecomesStandby;
     let changed =
-        (consensus.raft).change_membership_if(change, false, require_membership(previous));
+        (consensus.raft).change_membership_if(change, is_retained, require_membership(previous));
     let log_id = changed.await.map_err(make_interrupted_error)?.log_id;
     request_commit_flushes(context, voters, log_id).await;
     Ok(())
@@ -617,9 +704,12 @@ async fn check_shared_history(
     Ok(())
 }
 
-/// Makes `member` receive the log, and returns once it has caught up.
-async fn add_learner(context: &Context, consensus: &Consensus, member: &Member) -> Result<()> {
-    let view = context.view.borrow().clone();
+/// Returns the nodes that `view` must gain or update to list `member`.
+fn list_changed_nodes(
+    context: &Context,
+    view: &ClusterView,
+    member: &Member,
+) -> BTreeMap<ReplicaId, Member> {
     // A sole voter may have moved, and the new node must be able to reach it.
     let is_sole_voter = view.membership.voter_ids().eq([context.get_replica()]);
     let members = is_sole_voter
@@ -627,7 +717,12 @@ async fn add_learner(context: &Context, consensus: &Consensus, member: &Member) 
         .into_iter()
         .chain([member.clone()]);
     let changed = members.filter(|member| view.get_member(member.replica) != Some(member));
-    let nodes = BTreeMap::from_iter(changed.map(|member| (member.replica, member)));
+    changed.map(|member| (member.replica, member)).collect()
+}
+
+/// Makes `member` receive the log, and returns once it has caught up.
+async fn add_learner(context: &Context, consensus: &Consensus, member: &Member) -> Result<()> {
+    let nodes = list_changed_nodes(context, &context.view.borrow(), member);
     if !nodes.is_empty() {
         let changed = consensus
             .raft
@@ -646,7 +741,9 @@ async fn wait_until_caught_up(
     let started_at = Instant::now();
     let mut reported_at = started_at;
     while replica != context.get_replica() {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        // A distant node cannot acknowledge the entries of the last round trip, however many they are.
+        let applied = consensus.raft.metrics().borrow_watched().last_applied;
+        tokio::time::sleep(context.health.extend_timeout(replica, POLL_INTERVAL)).await;
         let metrics = consensus.raft.metrics().borrow_watched().clone();
         let (Some(matched), Some(heartbeats)) = (metrics.replication, metrics.heartbeat) else {
             return Err(make_interrupted_error("the leader was lost"));
@@ -654,10 +751,7 @@ async fn wait_until_caught_up(
         let matched = matched.get(&replica).copied().flatten();
         let heartbeat = heartbeats.get(&replica).copied().flatten();
         let silence = heartbeat.map_or(Duration::MAX, |time| time.elapsed());
-        let entry_lag = metrics
-            .last_applied
-            .next_index()
-            .saturating_sub(matched.next_index());
+        let entry_lag = applied.next_index().saturating_sub(matched.next_index());
         let has_membership = matched >= *metrics.membership_config.log_id();
         if has_membership && entry_lag <= MAX_ENTRY_LAG && silence < started_at.elapsed() {
             break;

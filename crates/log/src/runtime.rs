@@ -22,7 +22,7 @@ use crate::transport::Runtimes;
 use crate::wal::{Wal, fetch_peer_log, is_unreadable_log};
 use crate::{
     admission, branch, catch_up, checksums, failover, fork_marker, freshness, health, leadership,
-    member_history, proposer, record_exchange, report_delivery, retention, seeds, view,
+    member_history, proposer, record_exchange, report_delivery, retention, seeds, standby, view,
 };
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -171,6 +171,8 @@ async fn run_log(
     tokio::spawn(checksums::run_comparisons(context.clone()));
     tokio::spawn(freshness::renew_proofs(context.clone()));
     tokio::spawn(freshness::answer_waiters(context.clone()));
+    tokio::spawn(standby::measure_absences(context.clone()));
+    tokio::spawn(standby::request_membership(context.clone()));
     let mut stopped = std::pin::pin!(async move { drop(stop.wait_for(|&stop| stop).await) });
     let run_with_restarts = async {
         let (mut lease, mut admission) = (health::MIN_LEASE, None);
@@ -242,6 +244,7 @@ async fn run_consensus(
                     report_delivery::maintain_reports(context, &consensus),
                     view::compare_memberships(context, &consensus),
                     crate::membership::finish_additions(context, &consensus),
+                    standby::replace_absent_members(context, &consensus),
                     view::maintain_sole_voter_marker(context)
                 );
             },

@@ -14,6 +14,7 @@ use tidegate_core::Result;
 use crate::admin::make_precondition_error;
 use crate::context::Context;
 use crate::markers::Marker;
+use crate::member_history::remove_dispensable_standbys;
 use crate::raft_types::StoredMembership;
 use crate::state_machine::get_checkpoint_state;
 use crate::transport::{NodeDescription, NodeDetails, Peer};
@@ -103,14 +104,15 @@ pub(crate) async fn check_seeds_for_recovery(
         (!error.is_index_node()).then_some(url)
     };
     let silent_seeds = join_all(seed_urls.into_iter().map(find_silent_seed)).await;
-    let silent_seeds = Vec::from_iter(silent_seeds.into_iter().flatten());
+    let mut silent_seeds = BTreeSet::from_iter(silent_seeds.into_iter().flatten());
+    remove_dispensable_standbys(context, membership, &mut silent_seeds);
     if silent_seeds.is_empty() {
         return Ok(());
     }
     Err(make_precondition_error(format!(
         "the seeds {} do not answer, and may be members that were added later; start them, or \
          if they have never been voters or have been removed, remove them from the seeds of every node",
-        silent_seeds.join(", ")
+        Vec::from_iter(silent_seeds).join(", ")
     )))
 }
 

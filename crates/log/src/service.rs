@@ -12,6 +12,7 @@ use crate::checksums::report_checksums;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::history::check_log_not_forked;
+use crate::membership::ReplacedVoter;
 use crate::proposer::FORWARD_TIMEOUT;
 use crate::queue::Waiter;
 use crate::raft_types::{Proposal, Raft, to_position};
@@ -19,7 +20,7 @@ use crate::record_exchange::report_record;
 use crate::repeats::report_outcomes;
 use crate::transfer::DifferenceRequest;
 use crate::transport::{Confirmation, Request, RequestError, Response};
-use crate::{catch_up, health, membership, replication, transfer};
+use crate::{catch_up, health, membership, replication, standby, transfer};
 
 /// What a response passes on, which decides whether this node may send it.
 #[derive(Clone, Copy)]
@@ -176,9 +177,15 @@ pub(crate) async fn handle_request(
         }
         Request::ChangeMembership(change) => {
             // A task of its own, because a change must not stop halfway with its connection.
-            let task = membership::change_membership(context.clone(), consensus.clone(), change);
+            let (context, consensus) = (context.clone(), consensus.clone());
+            let task =
+                membership::change_membership(context, consensus, change, ReplacedVoter::IsRemoved);
             let stopped = |_| Error::outcome_unknown("the leader is stopping");
             tokio::spawn(task).await.map_err(stopped)??;
+            Response::Done
+        }
+        Request::JoinAsStandby { url, is_requested } => {
+            standby::add_standby(context, consensus.clone(), url, is_requested).await?;
             Response::Done
         }
         Request::FetchEntries { after } => {

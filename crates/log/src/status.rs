@@ -66,7 +66,7 @@ pub enum RecoveryCause {
     MissingEntries,
     /// These voters, which are a majority, have empty logs or have lost entries that no voter has.
     EmptiedMajority(Vec<ReplicaId>),
-    /// The node is a learner, is behind the retained log, or lacks entries that it may have acknowledged.
+    /// The node is behind the retained log, or lacks entries that it may have acknowledged.
     CatchingUp,
     /// The node cannot read or write its disk. It keeps retrying.
     StorageFailure(String),
@@ -84,7 +84,7 @@ impl fmt::Display for RecoveryCause {
                 formatter.write_str("waiting for a seed that belongs to a founded cluster")
             }
             Self::NotMember => formatter
-                .write_str("the cluster does not list this replica at its URL; add it as a member"),
+                .write_str("the cluster does not list this replica at its URL; add it as a member, or start it with --standby"),
             Self::AwaitingMembers(replicas) => write!(
                 formatter,
                 "waiting for a leader with a quorum, or for an answer from {}; start the missing \
@@ -160,7 +160,7 @@ pub struct TransferProgress {
 pub struct LogStatus {
     /// All members, ordered by replica. A node that knows no cluster lists only itself.
     pub members: Vec<Member>,
-    /// The members whose addition is unfinished.
+    /// The standbys, which include the members whose addition is unfinished.
     pub learners: Vec<ReplicaId>,
     /// The leader, if this node has heard from it recently.
     pub leader: Option<ReplicaId>,
@@ -168,7 +168,7 @@ pub struct LogStatus {
     pub term: u64,
     /// Whether this node counts toward elections and commits.
     pub is_voter: bool,
-    /// Why `is_voter` is false.
+    /// Why `is_voter` is false. A standby has a cause only if it could not be promoted.
     pub recovery_cause: Option<RecoveryCause>,
     /// The shortest recent round trip to each other member that answers.
     pub round_trips: BTreeMap<ReplicaId, Duration>,

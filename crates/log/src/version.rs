@@ -15,12 +15,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use tidegate_core::command::{MetadataUpdate, Operation};
-use tidegate_core::{BuildVersion, ClusterVersion, Command, Error, Result, Timestamp};
+use tidegate_core::{BuildVersion, ClusterVersion, Command, Error, Result};
 
 use crate::batch::{BatchPart, CommandBatch, join_parts};
 use crate::config::{Member, format_node_id};
 use crate::context::Context;
+use crate::metadata::encode_metadata_update;
 use crate::proposer::wait_for_leader_until;
 use crate::transport::Peer;
 
@@ -99,18 +99,7 @@ pub(crate) fn build_version_batch(context: &Context) -> Option<CommandBatch> {
     if snapshot.get_cluster_version() >= required {
         return None;
     }
-    let recorded = snapshot.get_metadata(ClusterVersion::METADATA_KEY);
     let value = required.to_number().to_le_bytes();
-    let command = Command {
-        request_id: None,
-        collection: "",
-        operation: Operation::SetMetadata(MetadataUpdate {
-            key: ClusterVersion::METADATA_KEY,
-            expected_timestamp: recorded.map_or(Timestamp::ZERO, |entry| entry.timestamp),
-            value: Some(&value),
-        }),
-    };
-    Some(join_parts(
-        [BatchPart::Command(command.encode().into())].iter(),
-    ))
+    let command = encode_metadata_update(context, ClusterVersion::METADATA_KEY, Some(&value));
+    Some(join_parts([BatchPart::Command(command)].iter()))
 }

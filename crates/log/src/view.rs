@@ -45,7 +45,12 @@ impl ClusterView {
     }
 
     pub(crate) fn is_voter(&self, replica: ReplicaId) -> bool {
-        self.membership.voter_ids().any(|voter| voter == replica)
+        let voter_sets = self.membership.membership().get_joint_config();
+        voter_sets.iter().any(|voters| voters.contains(&replica))
+    }
+
+    pub(crate) fn is_standby(&self, replica: ReplicaId) -> bool {
+        self.get_member(replica).is_some() && !self.is_voter(replica)
     }
 }
 

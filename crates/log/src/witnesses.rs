@@ -176,7 +176,7 @@ impl WitnessCheck {
             RevivalCause::ReusedUrls(replicas) => format!(
                 "give {} a URL that the cluster has never had, such as with another port, and list \
                  that URL in --seeds of every node, or remove such a voter: those disks do not wait \
-                 for a URL that was removed, or was a silent seed during the upgrade to 0.3",
+                 for a URL that was removed, was a standby, or was a silent seed during the upgrade to 0.3",
                 format_node_ids(&replicas).replace(", ", " or ")
             ),
         };

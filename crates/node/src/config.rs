@@ -51,6 +51,10 @@ pub struct NodeConfig {
     pub member: Member,
     /// URLs of other members. A new node without seeds founds a one-replica cluster.
     pub seed_urls: Vec<String>,
+    /// See [`LogConfig::is_standby`].
+    pub is_standby: bool,
+    /// See [`LogConfig::member_timeout`]. Purges wait no longer for a silent replica either.
+    pub member_timeout: Duration,
     /// Number of threads in each worker pool.
     pub thread_count: usize,
     /// Authenticates and encrypts the log's peer traffic.
@@ -68,6 +72,8 @@ pub struct NodeConfig {
 impl NodeConfig {
     /// The default of [`Self::deleted_data_retention`].
     pub const DEFAULT_DELETED_DATA_RETENTION: Duration = Duration::from_secs(3600);
+    /// The default of [`Self::member_timeout`].
+    pub const DEFAULT_MEMBER_TIMEOUT: Duration = LogConfig::DEFAULT_MEMBER_TIMEOUT;
 
     /// Returns the node's id.
     pub fn format_node_id(&self) -> String {
@@ -136,6 +142,8 @@ impl NodeConfig {
             .total_bytes;
         LogConfig {
             seed_urls: self.seed_urls.clone(),
+            is_standby: self.is_standby,
+            member_timeout: self.member_timeout,
             cluster_secret: self.cluster_secret.clone(),
             retention_bytes: retention_bytes.min(disk_bytes / 8),
             outage_retention_bytes,

@@ -50,6 +50,7 @@ pub use index_node::IndexNode;
 pub use key_counters::{KeyCounters, KeyTag};
 pub use log_node::LogNode;
 pub use node::{Node, NodeFaults, wrap_result};
+pub use purge::PurgeOutcome;
 pub use response_memory::{ResponseAccount, ResponseCharge};
 pub use space::{SpaceFaults, SpaceStatus};
 pub use startup::StartingNode;

@@ -90,6 +90,7 @@ impl LogNode {
         .await??;
         tokio::spawn(monitor::run(Arc::downgrade(&node)));
         tokio::spawn(purge::run_periodically(Arc::downgrade(&node), &task_config));
+        tokio::spawn(purge::complete_missed_purges(Arc::downgrade(&node)));
         tokio::spawn(crate::restore::delete_abandoned_collections(
             Arc::downgrade(&node),
         ));

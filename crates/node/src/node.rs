@@ -111,6 +111,11 @@ impl Node {
         dispatch!(self, node => node.is_ready_for_writes())
     }
 
+    /// Returns whether the node is a voter with a space alarm, and the others are a quorum without one.
+    pub fn is_excluded_by_space_alarm(&self) -> bool {
+        matches!(self, Self::Log(node) if node.replica.log.is_excluded_by_space_alarm())
+    }
+
     /// Returns the version whose commands, messages and formats the node may use.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         match self {

@@ -7,6 +7,9 @@
 //!
 //! A periodic purge is paced to end within three quarters of its interval, or 52 minutes after the
 //! start of the previous purge of rows. A requested purge is not paced.
+//!
+//! A requested purge does not fail for a replica that is [lost](tidegate_log::ReplicatedLog::is_member_lost).
+//! The log records its timestamp, and a replica that has missed it purges as soon as it has caught up.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -14,8 +17,8 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use futures::future::join_all;
-use tidegate_core::{Command, Error, Result, Timestamp};
-use tidegate_log::{format_node_id, is_older_than};
+use tidegate_core::{ClusterVersion, Command, Error, Result, Timestamp};
+use tidegate_log::{format_node_id, is_older_than, parse_node_id};
 use tidegate_proto::{PurgeNodeRequest, PurgeNodeResponse};
 use tidegate_scheduler::{get_rewritten_bytes, run_with_deadline, set_next_purge_time};
 use tidegate_store::file::sync_directory;
@@ -27,11 +30,28 @@ use crate::{LogNode, NodeConfig};
 
 /// Its modification time is the start of the last periodic purge, which restarts must not postpone.
 const MARKER_FILE_NAME: &str = "last-purge";
+/// The metadata key whose value is the timestamp of the last requested purge, in decimal.
+const REQUESTED_PURGE_KEY: &str = "purge";
+/// It has the timestamp of the last requested purge that this node has completed, in decimal.
+const REQUESTED_PURGE_FILE_NAME: &str = "last-requested-purge";
+const MISSED_PURGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MISSED_PURGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a requested purge waits for the leader, and then for a node to apply the log.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A requested purge fails if it rewrites nothing for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The result of a requested purge on one node.
+#[derive(Debug)]
+pub enum PurgeOutcome {
+    /// The node's files have no data that was deleted before the request.
+    Purged,
+    /// The replica is lost. If it returns, it purges once it has caught up.
+    Deferred,
+    /// Deleted data may remain.
+    Failed(Error),
+}
 
 /// A node whose files can hold deleted data.
 pub(crate) trait Purge: Send + Sync + 'static {
@@ -44,6 +64,9 @@ pub(crate) trait Purge: Send + Sync + 'static {
         min_age: Duration,
         purge_deadline: Instant,
     ) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Records that a requested purge through `timestamp` has succeeded, if the node can miss one.
+    fn record_requested_purge(&self, _timestamp: Timestamp) {}
 
     /// Does only the part of [`purge_files`](Self::purge_files) that concerns the log, if the node has one.
     fn purge_log(&self, _min_age: Duration) -> impl Future<Output = io::Result<()>> + Send {
@@ -60,6 +83,7 @@ pub(crate) async fn answer_purge(
     wait_while_progressing(purged, get_rewritten_bytes)
         .await
         .map_err(|error| Error::unavailable(error.to_string()))?;
+    node.record_requested_purge(Timestamp(request.timestamp));
     tracing::info!(request.timestamp, "purged deleted data on request");
     let node_id = node_id.to_owned();
     Ok(PurgeNodeResponse { node_id })
@@ -147,7 +171,45 @@ pub(crate) fn run_periodically<N: Purge>(
     }
 }
 
+fn parse_timestamp(text: &[u8]) -> Option<u64> {
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+/// Repeats each requested purge that `node` has missed or failed, until `node` is dropped.
+pub(crate) async fn complete_missed_purges(node: Weak<LogNode>) {
+    let mut purged_timestamp = None;
+    loop {
+        sleep(MISSED_PURGE_CHECK_INTERVAL).await;
+        let Some(node) = node.upgrade() else { return };
+        let requested_timestamp = node.find_requested_purge();
+        if requested_timestamp <= purged_timestamp || !node.is_ready_for_writes() {
+            continue;
+        }
+        // A file that is missing or damaged costs only another purge.
+        let text = fs::read(node.data_directory.join(REQUESTED_PURGE_FILE_NAME));
+        purged_timestamp = text.ok().and_then(|text| parse_timestamp(&text));
+        if let Some(timestamp) = requested_timestamp.filter(|&time| Some(time) > purged_timestamp) {
+            let request = PurgeNodeRequest { timestamp };
+            if let Err(error) = answer_purge(&*node, &node.reader.node_id, request).await {
+                tracing::warn!(%error, "cannot complete a requested purge; retrying");
+                drop(node);
+                sleep(MISSED_PURGE_RETRY_INTERVAL).await;
+                continue;
+            }
+            purged_timestamp = requested_timestamp;
+        }
+    }
+}
+
 impl Purge for LogNode {
+    fn record_requested_purge(&self, timestamp: Timestamp) {
+        let path = self.data_directory.join(REQUESTED_PURGE_FILE_NAME);
+        // Without the file the node only purges again, so a full disk must not fail the purge.
+        if let Err(error) = fs::write(path, timestamp.0.to_string()) {
+            tracing::warn!(%error, "cannot record the requested purge");
+        }
+    }
+
     async fn purge_log(&self, min_age: Duration) -> io::Result<()> {
         match self.replica.store.get_applied_timestamp() {
             Timestamp::ZERO => Ok(()),
@@ -180,7 +242,7 @@ impl Purge for LogNode {
         let index_purge = spawn_purge(purge_deadline, move || engine.purge_files());
         // A failed step does not hold up the others.
         let log_result = replica.log.purge_files(min_age).await;
-        let is_rebuilt = replica.is_ready() && replica.log.get_status().is_voter;
+        let is_rebuilt = replica.is_ready() && replica.log.get_status().recovery_cause.is_none();
         let store = Arc::clone(&replica.store);
         let row_purge = spawn_purge(purge_deadline, move || {
             log_result
@@ -226,7 +288,7 @@ pub(crate) fn remove_quarantines(
 impl LogNode {
     /// Removes from every node's disk what was deleted before this call. Returns each node's id and
     /// result.
-    pub async fn purge_cluster(&self) -> Result<Vec<(String, Result<()>)>> {
+    pub async fn purge_cluster(&self) -> Result<Vec<(String, PurgeOutcome)>> {
         let (log, deadline) = (&self.replica.log, Instant::now() + CATCH_UP_TIMEOUT);
         // A duplicate that the leader appended before it applied the first copy has rows, and may be
         // uncommitted. This command follows it in the log, and is always refused.
@@ -262,9 +324,40 @@ impl LogNode {
                 .filter(|(node_id, _)| results.iter().all(|(purged_id, _)| purged_id != node_id))
                 .collect();
             if nodes.is_empty() {
-                return Ok(results);
+                break;
             }
             results.extend(join_all(nodes.into_iter().map(purge_node)).await);
+        }
+        // It comes last, because a node that is still purging would otherwise start a second purge.
+        let is_recorded = self.record_purge_in_log(request.timestamp).await.is_ok();
+        let convert_result = |(node_id, result): (String, Result<()>)| {
+            let is_lost = parse_node_id(&node_id).is_ok_and(|replica| log.is_member_lost(replica));
+            let outcome = match result {
+                Ok(()) => PurgeOutcome::Purged,
+                Err(_) if is_lost && is_recorded => PurgeOutcome::Deferred,
+                Err(error) => PurgeOutcome::Failed(error),
+            };
+            (node_id, outcome)
+        };
+        Ok(results.into_iter().map(convert_result).collect())
+    }
+
+    /// Returns the timestamp of the last requested purge that this node has applied.
+    fn find_requested_purge(&self) -> Option<u64> {
+        let snapshot = self.replica.store.pin_latest();
+        parse_timestamp(&snapshot.get_metadata(REQUESTED_PURGE_KEY)?.value)
+    }
+
+    /// Makes every replica that has missed the purge through `timestamp` repeat it.
+    async fn record_purge_in_log(&self, timestamp: u64) -> Result<()> {
+        let (log, deadline) = (&self.replica.log, Instant::now() + CATCH_UP_TIMEOUT);
+        (log.get_cluster_version()).check_feature(ClusterVersion::V5, "a deferred purge")?;
+        loop {
+            let value = (self.find_requested_purge().unwrap_or(0).max(timestamp)).to_string();
+            match (log.set_metadata(REQUESTED_PURGE_KEY, value.as_bytes(), deadline)).await {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
         }
     }
 }

@@ -28,6 +28,8 @@ fn create_config(root: &Path) -> NodeConfig {
         cluster_secret: None,
         log_retention_bytes: None,
         deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+        is_standby: false,
+        member_timeout: NodeConfig::DEFAULT_MEMBER_TIMEOUT,
         forwarding: Default::default(),
         shard_api_key: None,
     }

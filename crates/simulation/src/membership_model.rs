@@ -10,7 +10,7 @@
 //! silent voters where [`EvidenceRule`] allows it. The voters that lack a change also try that without a reboot.
 //!
 //! No voter may recover without a committed entry, and the voters must recover without the retired
-//! nodes. Elections, uncommitted entries and aliases of URLs are not modelled.
+//! nodes, and without as many standbys as they may. Elections, uncommitted entries and aliases of URLs are not modelled.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,7 @@ use stateright::{Checker, Model, Property};
 use tidegate_log::ReplicaId;
 use tidegate_log::rejoin::{
     DiskState, EvidenceRule, Fence, LogPosition, MemberReport, MembershipRecord, MembershipRecords,
-    ProposedVoter, Rejoin, RoundConditions, is_half_sufficient,
+    ProposedVoter, Rejoin, RoundConditions, count_dispensable_standbys, is_half_sufficient,
 };
 
 const MAX_NODE_COUNT: usize = 7;
@@ -49,6 +49,25 @@ pub enum MembershipRule {
     IgnoreSilentVoter,
     /// A recovery without some voters awaits no seed either.
     IgnoreSeedsWithSilentVoter,
+    /// A recovery awaits no standby.
+    IgnoreAllStandbys,
+    /// A change is checked as if every recovery awaited all standbys among its seeds.
+    IgnoreSilentStandbys,
+}
+
+/// Which nodes a membership lists as standbys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standbys {
+    /// None.
+    None,
+    /// The node that the next change adds, which an operator thus promotes.
+    NextVoter,
+    /// All that do not vote. Every change is a replacement, and nobody changes the seeds, which
+    /// name the founders and this many standbys.
+    Replacements {
+        /// The number of standbys among the seeds.
+        seed_count: usize,
+    },
 }
 
 /// The rule to check and the bounds of the search.
@@ -66,6 +85,8 @@ pub struct MembershipModel {
     pub initial_addition_count: usize,
     /// Whether any quorum stores an entry, rather than all voters.
     pub has_lagging_voters: bool,
+    /// The members without a vote.
+    pub standbys: Standbys,
 }
 
 /// The old and new voters of a membership entry. They are equal unless it is a joint entry.
@@ -79,6 +100,12 @@ pub struct State {
     /// The number of entries on each node's disk.
     log_lengths: [usize; MAX_NODE_COUNT],
     seeds: [NodeMask; MAX_NODE_COUNT],
+    /// The seeds with which every voter runs, if they never change.
+    fixed_seeds: Option<NodeMask>,
+    /// The nodes that every entry lists, as standbys unless they vote.
+    permanent_members: NodeMask,
+    /// Whether each entry lists the voters of the next one.
+    has_early_members: bool,
 }
 
 /// One step of a membership change.
@@ -110,7 +137,7 @@ const IS_SAFE: &str = "no voter recovers without a committed entry";
 const IS_SAFE_WITH_HALF_INTACT: &str = "half of the voters on old disks do not recover";
 const IS_CHANGE_VISIBLE: &str = "the voters that lack a committed change give no bound";
 const IS_LIVE: &str = "the voters recover without the retired nodes";
-const IS_USEFUL: &str = "every node becomes a voter";
+const IS_USEFUL: &str = "every node becomes a voter, or the most replacements are made";
 
 fn iter_nodes(mask: NodeMask) -> impl Iterator<Item = usize> + Clone {
     (0..MAX_NODE_COUNT).filter(move |node| mask >> node & 1 == 1)
@@ -143,11 +170,16 @@ fn iter_quorums(entry: Entry) -> impl Iterator<Item = NodeMask> {
     iter_subsets(get_voters(entry)).filter(move |&subset| is_quorum(entry, subset))
 }
 
+/// Even positions are left for the entries that add standbys.
 fn make_position(index: usize) -> LogPosition {
     LogPosition {
         term: 1,
-        index: index as u64,
+        index: 2 * index as u64 + 1,
     }
+}
+
+fn get_index(position: LogPosition) -> usize {
+    position.index as usize / 2
 }
 
 impl State {
@@ -173,8 +205,22 @@ impl State {
     fn update_seeds(&mut self, prepared_nodes: NodeMask, voters: NodeMask) {
         let old = self.get_last_entry()[0];
         for node in iter_nodes(prepared_nodes | voters & !old) {
-            self.seeds[node] = old | voters;
+            self.seeds[node] = self.fixed_seeds.unwrap_or(old | voters);
         }
+    }
+
+    fn get_standbys(&self, index: usize) -> NodeMask {
+        let next_entry = self.log.get(index + 1).filter(|_| self.has_early_members);
+        let next_voters = next_entry.copied().map_or(0, get_voters);
+        (self.permanent_members | next_voters) & !get_voters(self.log[index])
+    }
+
+    /// Returns how many of `nodes` a recovery of the entry at `index` can do without, as its standbys.
+    fn count_dispensable_standbys(&self, index: usize, nodes: NodeMask) -> usize {
+        let standby_count = (self.get_standbys(index) & nodes).count_ones() as usize;
+        standby_count.min(count_dispensable_standbys(
+            &self.log[index].map(list_replicas),
+        ))
     }
 
     /// Returns those of `nodes` that have the whole log.
@@ -210,7 +256,7 @@ impl State {
         let used = self.log[..length]
             .iter()
             .fold(0, |used, entry| used | entry[1]);
-        used & !get_voters(self.log[length - 1])
+        used & !get_voters(self.log[length - 1]) & !self.get_standbys(length - 1)
     }
 
     /// With `has_repeated_sets`, every record looks like a joint one, whose recovery awaits all voters.
@@ -221,16 +267,23 @@ impl State {
     ) -> MembershipRecords<ReplicaId> {
         let mut history = MembershipRecords::default();
         for index in indexes {
-            let voters = list_replicas(get_voters(self.log[index]));
+            let members = list_replicas(get_voters(self.log[index]) | self.get_standbys(index));
             let mut record = MembershipRecord {
-                member_urls: voters.into_iter().map(|voter| (voter, voter)).collect(),
+                member_urls: members.into_iter().map(|node| (node, node)).collect(),
                 voter_sets: self.log[index].map(list_replicas).into(),
+                previous_index: Some(0),
                 ..MembershipRecord::default()
             };
             if !has_repeated_sets {
                 record.voter_sets.dedup();
             }
-            history.insert_record(make_position(index), &record);
+            let position = make_position(index);
+            history.insert_record(position, &record);
+            // A standby joins with two entries.
+            if self.get_standbys(index) != 0 && (index == 0 || self.has_early_members) {
+                let index = position.index - 1;
+                history.insert_record(LogPosition { index, ..position }, &record);
+            }
         }
         history
     }
@@ -279,6 +332,26 @@ impl MembershipModel {
         sequence_count
     }
 
+    /// Returns the number of sequences of replacements, in each of which only the replaced voter is stopped.
+    ///
+    /// # Panics
+    ///
+    /// If a replacement is refused.
+    pub fn check_replacements_are_accepted(self) -> usize {
+        let (mut states, mut sequence_count) = (self.init_states(), 0);
+        while let Some(mut state) = states.pop() {
+            sequence_count += 1;
+            state
+                .seeds
+                .fill(state.fixed_seeds.expect("the seeds are fixed"));
+            for voters in self.list_next_voters(&state) {
+                let next = self.complete_change(&state, voters, voters);
+                states.push(next.unwrap_or_else(|| panic!("voters {voters:b} after {state:?}")));
+            }
+        }
+        sequence_count
+    }
+
     fn can_remove_stopped_voters(&self, state: &State, running: NodeMask) -> bool {
         let voters = get_voters(state.get_last_entry());
         voters & !running == 0
@@ -313,9 +386,11 @@ impl MembershipModel {
         } else {
             old
         };
+        let may_resize = state.fixed_seeds.is_none();
         iter_choices(candidates)
             .flat_map(|added| iter_choices(removable).map(move |removed| old & !removed | added))
             .filter(|&voters| voters != 0 && voters != old)
+            .filter(|voters| may_resize || voters.count_ones() == old.count_ones())
             .collect()
     }
 
@@ -331,6 +406,14 @@ impl MembershipModel {
             MembershipRule::CheckLastMembership => (state.log.len() - 1) / 2 * 2,
             _ => 0,
         };
+        let entry_count = state.log.len();
+        let mut state = state.clone();
+        let current_voters = list_replicas(state.get_last_entry()[0]);
+        // The new node is a standby by now.
+        state.log.push([voters; 2]);
+        if self.rule == MembershipRule::IgnoreSilentStandbys {
+            (state.permanent_members, state.has_early_members) = (0, false);
+        }
         let voters = Vec::from_iter(list_replicas(voters).into_iter().map(|replica| {
             let seeds = list_replicas(state.seeds[replica as usize]).into_iter();
             ProposedVoter {
@@ -342,10 +425,9 @@ impl MembershipModel {
                     .map(make_position),
             }
         }));
-        let current_voters = list_replicas(state.get_last_entry()[0]);
         let has_repeated_sets = self.rule == MembershipRule::IgnoreSilentVoter;
         state
-            .build_history(first_index..state.log.len(), has_repeated_sets)
+            .build_history(first_index..entry_count, has_repeated_sets)
             .find_revivable_membership(
                 &current_voters
                     .into_iter()
@@ -369,12 +451,17 @@ impl MembershipModel {
         let seed_owners = match self.rule {
             MembershipRule::IgnoreSeeds => 0,
             MembershipRule::IgnorePeerSeeds => 1 << node,
-            _ => get_voters(state.log[position.index as usize]) & running,
+            _ => get_voters(state.log[get_index(position)]) & running,
         };
         let seeds = iter_nodes(seed_owners).fold(0, |seeds, owner| seeds | state.seeds[owner]);
-        iter_nodes(seeds & !running)
-            .filter(|&seed| !history.is_redundant_seed(&(seed as ReplicaId), position, newest))
-            .fold(0, |silent_seeds, seed| silent_seeds | 1 << seed)
+        let ignored_seeds = match self.rule {
+            MembershipRule::IgnoreAllStandbys => state.get_standbys(get_index(position)),
+            _ => 0,
+        };
+        let mut silent_seeds = list_replicas(seeds & !running & !ignored_seeds);
+        silent_seeds.retain(|seed| !history.is_redundant_seed(seed, position, newest));
+        history.remove_dispensable_standbys(&mut silent_seeds, position, newest);
+        (silent_seeds.into_iter()).fold(0, |silent_seeds, seed| silent_seeds | 1 << seed)
     }
 
     /// Returns the fence that `node` gets from the `running` nodes, whose longest log is that of `history`.
@@ -391,7 +478,10 @@ impl MembershipModel {
             is_suspended: self.find_silent_seeds(state, history, running, node) != 0,
             min_log: None,
         });
-        rejoin.record_voters(Some(position), newest.member_urls.keys().copied().collect());
+        rejoin.record_voters(
+            Some(position),
+            newest.voter_sets.iter().flatten().copied().collect(),
+        );
         // The third pass ends a second round that began in the middle of the first pass.
         for peer in (0..3).flat_map(|_| iter_nodes(running)) {
             let last_index = state.log_lengths[peer].checked_sub(1);
@@ -464,9 +554,13 @@ impl MembershipModel {
         old != voters
             || voters.count_ones() == 2
             || halves.all(|intact| {
-                // No seeds make a recovery await the URLs that it knows as removed.
+                // No seeds make a recovery await the URLs that it knows as removed, or every standby.
                 !(1..state.log.len())
-                    .filter(|&length| intact & !state.get_removed_nodes(length) != 0)
+                    .filter(|&length| {
+                        let awaited = intact & !state.get_removed_nodes(length);
+                        awaited.count_ones() as usize
+                            > state.count_dispensable_standbys(length - 1, awaited)
+                    })
                     .any(|length| self.can_revive_prefix(&state, length, intact, false))
             })
     }
@@ -474,8 +568,12 @@ impl MembershipModel {
     fn is_live(&self, state: &State) -> bool {
         let voters = get_voters(state.get_last_entry());
         let history = state.build_history(0..state.log.len(), false);
+        let last_index = state.log.len() - 1;
+        let standbys = iter_nodes(state.get_standbys(last_index))
+            .skip(state.count_dispensable_standbys(last_index, NodeMask::MAX));
+        let running = standbys.fold(voters, |running, node| running | 1 << node);
         iter_nodes(voters).all(|node| {
-            self.run_recovery(state, &history, voters, node)
+            self.run_recovery(state, &history, running, node)
                 .is_some_and(|fence| fence.last_log == Some(make_position(state.log.len() - 1)))
         })
     }
@@ -492,6 +590,15 @@ impl Model for MembershipModel {
         if self.founder_count > 1 {
             state.seeds[..self.founder_count].fill(founders);
         }
+        match self.standbys {
+            Standbys::None => {}
+            Standbys::NextVoter => state.has_early_members = true,
+            Standbys::Replacements { seed_count } => {
+                state.permanent_members = (1 << self.node_count) - 1;
+                state.fixed_seeds = Some((1 << (self.founder_count + seed_count)) - 1);
+                state.update_seeds(founders, founders);
+            }
+        }
         vec![state]
     }
 
@@ -505,7 +612,8 @@ impl Model for MembershipModel {
                 && self.rule != MembershipRule::SkipJointRemoval;
             let is_single_entry = voters & !old == 0 && !needs_old_quorum
                 || self.rule == MembershipRule::SkipJointEntry && old & !voters == 0;
-            for prepared_nodes in iter_choices(old & voters) {
+            let preparable_nodes = state.fixed_seeds.map_or(old & voters, |_| 0);
+            for prepared_nodes in iter_choices(preparable_nodes) {
                 if is_single_entry {
                     actions.extend(self.iter_storing_sets([voters; 2]).map(|storing_nodes| {
                         Action::CommitChange {
@@ -579,8 +687,9 @@ impl Model for MembershipModel {
             Property::always(IS_SAFE_WITH_HALF_INTACT, Self::is_safe_with_half_intact),
             Property::<Self>::always(IS_CHANGE_VISIBLE, |_, state| state.is_change_visible()),
             Property::always(IS_LIVE, Self::is_live),
-            Property::<Self>::sometimes(IS_USEFUL, |model, state| {
-                state.get_last_entry() == [(1 << model.node_count) - 1; 2]
+            Property::<Self>::sometimes(IS_USEFUL, |model, state| match model.standbys {
+                Standbys::Replacements { .. } => state.log.len() > 2 * model.max_changes,
+                _ => state.get_last_entry() == [(1 << model.node_count) - 1; 2],
             }),
         ]
     }

@@ -65,6 +65,16 @@ fn recoveries_with_silent_voters_lose_no_write() {
 }
 
 #[test]
+fn replacements_by_standbys_lose_no_write() {
+    for arguments in [
+        "--replicas=6 --standbys=3 --seed-count=3 --seconds=15",
+        "--replicas=9 --standbys=3 --seed-count=2 --seconds=10 --silent-voters",
+    ] {
+        assert_states_are_reached(arguments, &["replacements"]);
+    }
+}
+
+#[test]
 fn a_damaged_row_never_outvotes_the_intact_one() {
     let arguments = "--replicas=3 --seed-count=8 --seconds=10 --damaged-rows";
     assert_states_are_reached(arguments, &["disputes"]);

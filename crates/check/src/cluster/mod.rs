@@ -30,6 +30,8 @@ pub struct ClusterOptions {
     pub binary: PathBuf,
     /// The number of replicas.
     pub replica_count: usize,
+    /// The number of further replicas that start as standbys. The cluster must not be sharded.
+    pub standby_count: usize,
     /// The numbers of shards, and of copies in each replica, if the cluster is sharded.
     pub sharding: Option<(usize, usize)>,
     /// Further arguments of `cluster up`, which passes those it does not know to every node.
@@ -47,6 +49,7 @@ impl ClusterOptions {
         Self {
             binary: binary.into(),
             replica_count,
+            standby_count: 0,
             sharding: None,
             arguments,
             environment: Vec::new(),
@@ -76,6 +79,8 @@ pub struct LocalCluster {
     pub nodes: Vec<Node>,
     /// The number of log nodes.
     pub replica_count: usize,
+    /// How many of the log nodes have no vote.
+    pub standby_count: usize,
     /// Above the number of every replica that has been retired.
     next_replica: u32,
     launcher: Option<Child>,
@@ -93,7 +98,13 @@ impl LocalCluster {
     /// Starts a cluster in `directory` and waits until every node is ready.
     pub async fn start(options: &ClusterOptions, directory: &Path) -> Result<Self> {
         let (shard_count, copy_count) = options.sharding.unwrap_or_default();
-        let node_count = options.replica_count * (1 + shard_count * copy_count);
+        ensure!(
+            options.standby_count == 0 || options.sharding.is_none(),
+            "standby_count must be 0 in a sharded cluster, got {}",
+            options.standby_count
+        );
+        let replica_count = options.replica_count + options.standby_count;
+        let node_count = replica_count * (1 + shard_count * copy_count);
         let reservation = PortReservation::new(node_count)?;
         let sharding_arguments = [
             format!("--shards={shard_count}"),
@@ -113,6 +124,11 @@ impl LocalCluster {
                     .iter()
                     .filter(|_| options.sharding.is_some()),
             )
+            // Earlier releases lack the flag.
+            .args(
+                (options.standby_count > 0)
+                    .then(|| format!("--standbys={}", options.standby_count)),
+            )
             .args([
                 "--base-port",
                 &reservation.ports.start.to_string(),
@@ -129,8 +145,9 @@ impl LocalCluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             launcher: Some(launcher),
-            replica_count: options.replica_count,
-            next_replica: options.replica_count as u32,
+            replica_count,
+            standby_count: options.standby_count,
+            next_replica: replica_count as u32,
             reservation,
             log_directory: Some(directory.to_owned()),
         };
@@ -176,6 +193,7 @@ impl LocalCluster {
         Ok(Self {
             nodes: nodes.collect::<Result<_>>()?,
             replica_count,
+            standby_count: 0,
             next_replica: replica_count as u32,
             launcher: None,
             reservation,
@@ -251,14 +269,15 @@ impl LocalCluster {
     }
 
     /// Waits until every running node is ready and has answered a strong read itself, and every
-    /// running log node votes.
+    /// running log node votes or could be promoted.
     pub async fn wait_until_healthy(&mut self) -> Result<()> {
         wait_until("every node to be a ready voter", async || {
             if let Err(crash) = self.check_processes() {
                 return Ok(Err(crash));
             }
             let running = self.nodes.iter().filter(|node| node.is_running());
-            try_join_all(running.map(check_health)).await?;
+            let checks = running.map(|node| check_health(node, self.standby_count > 0));
+            try_join_all(checks).await?;
             Ok(Ok(()))
         })
         .await?
@@ -328,11 +347,13 @@ impl LocalCluster {
     }
 }
 
-async fn check_health(node: &Node) -> Result<()> {
+async fn check_health(node: &Node, may_be_standby: bool) -> Result<()> {
     let endpoint = &node.endpoint;
     let status = endpoint.get_status().await?;
+    let is_promotable =
+        may_be_standby && status["is_standby"] == true && status["recovery_cause"].is_null();
     ensure!(
-        (status["is_voter"] == true || node.description.is_index_node())
+        (status["is_voter"] == true || is_promotable || node.description.is_index_node())
             && status["is_ready"] == true,
         "the status is {status}"
     );

@@ -100,6 +100,8 @@ pub enum Fault {
     ChecksumDispute,
     /// Some voters reboot, and then all, with old or empty disks on a minority, while others stay down
     RebootWithVotersDown,
+    /// A voter stays down until a standby has replaced it, and returns with its own, an old or an empty disk
+    LostVoter,
 }
 
 impl Fault {
@@ -122,7 +124,21 @@ impl Fault {
                 | ProceedWithout
                 | ChecksumDispute
                 | RebootWithVotersDown
+                | LostVoter
         )
+    }
+
+    /// Returns whether the fault can run in a cluster with `standby_count` standbys. Some faults assume
+    /// that every log node votes, and that only they change the voters.
+    pub fn allows_standby_count(self, standby_count: usize) -> bool {
+        use Fault::*;
+        match self {
+            LostVoter => standby_count > 0,
+            RestartWithZoneDown | StaleQuorum | MembershipChange | Grow | Shrink
+            | EarlierMembership | InterruptedRefill | InterruptedTransfer | ProceedWithout
+            | ChecksumDispute | RebootWithVotersDown => standby_count == 0,
+            _ => true,
+        }
     }
 
     /// Returns whether the fault changes the number of replicas, which needs an unsharded cluster.
@@ -234,6 +250,7 @@ impl Runner {
             Fault::LargeClockJump => self.jump_and_correct_clocks(victims).await,
             Fault::RestartWithZoneDown => self.restart_with_zone_down().await,
             Fault::RebootWithVotersDown => self.reboot_with_voters_down().await,
+            Fault::LostVoter => self.lose_voter(victims[0]).await,
             Fault::DiskFull => {
                 self.set_faults(victims, json!({"is_disk_full": true}))
                     .await

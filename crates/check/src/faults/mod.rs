@@ -12,6 +12,7 @@ mod power_loss;
 mod recovery;
 mod runner;
 mod shards;
+mod standbys;
 mod transfer;
 mod upgrade;
 

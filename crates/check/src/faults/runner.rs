@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -110,6 +110,14 @@ pub async fn run_upgrade(
                 .any(|fault| fault.changes_shard_map()),
         "faults that change the shard map need a sharded cluster"
     );
+    let standby_count = cluster_options.standby_count;
+    if let Some(fault) = (schedule.faults.iter()).find(|f| !f.allows_standby_count(standby_count)) {
+        bail!("the fault {fault:?} cannot run with {standby_count} standbys");
+    }
+    if standby_count > 0 {
+        // Many faults then last long enough to cause a replacement.
+        (cluster_options.arguments).push("--member-timeout-s=1".to_owned());
+    }
     let needs_library = schedule.faults.contains(&Fault::PowerLoss);
     let power_loss = needs_library
         .then(|| PowerLossSimulator::build(directory))
@@ -251,7 +259,12 @@ impl Runner {
             victims.iter().partition(|&&index| index < replica_count);
         let get_replica = |&index: &usize| self.cluster.nodes[index].description.replica;
         let replicas = BTreeSet::from_iter(index_nodes.into_iter().map(get_replica));
-        log_nodes.len().max(replicas.len()) <= (replica_count - 1) / 2
+        log_nodes.len().max(replicas.len()) <= self.get_max_minority_size()
+    }
+
+    /// Any log node may vote, but the standbys do not enlarge the quorum.
+    fn get_max_minority_size(&self) -> usize {
+        (self.cluster.replica_count - self.cluster.standby_count - 1) / 2
     }
 
     /// Returns some index nodes of a minority of the replicas or, at times, of any. Their disks hold
@@ -293,7 +306,7 @@ impl Runner {
         let maximum = if may_hit_majority {
             node_count
         } else {
-            (node_count - 1) / 2
+            self.get_max_minority_size()
         };
         let mut victims = Vec::from_iter(0..node_count);
         victims.shuffle(&mut self.rng);

@@ -79,16 +79,20 @@ impl LocalCluster {
         credentials: &CredentialArgs,
     ) -> anyhow::Result<Vec<String>> {
         let urls = self.get_urls();
+        let standbys = self.nodes.iter().filter(|node| node.is_standby);
+        let standby_urls = Vec::from_iter(standbys.map(|node| node.url.clone()));
         if is_new {
+            let founders = self.nodes.iter().filter(|node| !node.is_standby);
+            let founder_urls = Vec::from_iter(founders.map(|node| node.url.clone()));
             let start = async || {
-                found_cluster(&urls, credentials).await?;
-                ReadinessMonitor::new(&urls, credentials)
+                found_cluster(&founder_urls, credentials).await?;
+                ReadinessMonitor::new(&urls, &standby_urls, credentials)
                     .wait_for_members()
                     .await
             };
             return self.run_founding_step(start).await;
         }
-        let mut readiness = ReadinessMonitor::new(&urls, credentials);
+        let mut readiness = ReadinessMonitor::new(&urls, &standby_urls, credentials);
         loop {
             tokio::select! {
                 result = readiness.wait_for_members() => return result,

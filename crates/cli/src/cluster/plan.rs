@@ -19,6 +19,9 @@ pub struct NodeSpec {
     pub id: String,
     role: &'static str,
     replica: u32,
+    /// Whether it has `--standby`. It may have been promoted since.
+    #[serde(skip)]
+    pub(super) is_standby: bool,
     zone: &'static str,
     pub url: String,
     pub pid: u32,
@@ -33,6 +36,8 @@ pub struct NodePlanner<'a> {
     pub scheme: &'a str,
     /// The port of each replica's log node.
     pub log_ports: &'a [u16],
+    /// The port of each standby. Their replica numbers follow those of the founders.
+    pub standby_ports: &'a [u16],
     /// Seeds besides those log nodes.
     pub extra_seed_urls: &'a [String],
 }
@@ -41,7 +46,14 @@ impl NodePlanner<'_> {
     /// Describes the log nodes. Each has seeds, so none founds a cluster itself.
     pub fn plan_log_nodes(&self, arguments: &[OsString]) -> anyhow::Result<Vec<NodeSpec>> {
         let plan_node = |(replica, &port)| self.plan_node(replica, NodeRole::Log, port, arguments);
-        (0..).zip(self.log_ports).map(plan_node).collect()
+        (0..)
+            .zip(self.iter_replica_ports())
+            .map(plan_node)
+            .collect()
+    }
+
+    fn iter_replica_ports(&self) -> impl Iterator<Item = &u16> {
+        self.log_ports.iter().chain(self.standby_ports)
     }
 
     /// Describes one index node for each of `ports`, in equal numbers for each replica.
@@ -71,7 +83,7 @@ impl NodePlanner<'_> {
         TcpListener::bind((Ipv4Addr::LOCALHOST, port))
             .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
         let get_url = |port: &u16| format!("{}://127.0.0.1:{port}", self.scheme);
-        let mut seeds = Vec::from_iter(self.log_ports.iter().map(get_url));
+        let mut seeds = Vec::from_iter(self.iter_replica_ports().map(get_url));
         seeds.retain(|url| !self.extra_seed_urls.contains(url));
         seeds.extend_from_slice(self.extra_seed_urls);
         let id = role.format_node_id(replica);
@@ -92,9 +104,11 @@ impl NodePlanner<'_> {
             }
         };
         let flags = flags.into_iter().chain(role_flag);
+        let is_standby = self.standby_ports.contains(&port);
         let command = [std::env::current_exe()?.into(), "serve".into()]
             .into_iter()
             .chain(flags.flat_map(|(flag, value)| [flag.into(), value]))
+            .chain(is_standby.then(|| "--standby".into()))
             .chain(arguments.iter().cloned())
             .map(OsString::into_string)
             .collect::<Result<_, _>>()
@@ -102,6 +116,7 @@ impl NodePlanner<'_> {
         Ok(NodeSpec {
             log_file: self.directory.join(format!("{id}.log")),
             id,
+            is_standby,
             role: role_name,
             replica,
             zone,

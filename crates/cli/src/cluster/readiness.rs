@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::POLL_INTERVAL;
 use super::up::print_line;
 use crate::admin_client::{AdminClient, Unreachable};
+use crate::status::has_rejoined;
 
 /// How long a cluster whose majority is ready waits for the other members.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -18,6 +19,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct ReadinessMonitor<'a> {
     founder_urls: &'a [String],
+    /// Those of `founder_urls` that join by themselves, and so may not be members yet.
+    standby_urls: &'a [String],
     credentials: &'a CredentialArgs,
     clients: BTreeMap<String, AdminClient>,
     /// As the most advanced node reports them.
@@ -31,9 +34,14 @@ pub(super) struct ReadinessMonitor<'a> {
 }
 
 impl<'a> ReadinessMonitor<'a> {
-    pub fn new(founder_urls: &'a [String], credentials: &'a CredentialArgs) -> Self {
+    pub fn new(
+        founder_urls: &'a [String],
+        standby_urls: &'a [String],
+        credentials: &'a CredentialArgs,
+    ) -> Self {
         Self {
             founder_urls,
+            standby_urls,
             credentials,
             clients: BTreeMap::new(),
             member_urls: Vec::new(),
@@ -53,13 +61,13 @@ impl<'a> ReadinessMonitor<'a> {
         loop {
             let ready_urls = self.poll_members().await?;
             let may_run = |url: &&String| self.exits.iter().all(|exit| exit.0 != **url);
-            let awaited_urls: Vec<_> = self
-                .member_urls
-                .iter()
-                .filter(may_run)
-                .filter(|url| !ready_urls.contains(url))
-                .cloned()
-                .collect();
+            let awaited_urls: Vec<_> =
+                BTreeSet::from_iter(self.member_urls.iter().chain(self.standby_urls))
+                    .into_iter()
+                    .filter(may_run)
+                    .filter(|url| !ready_urls.contains(url))
+                    .cloned()
+                    .collect();
             let can_start = match self.member_urls.is_empty() {
                 true => self.founder_urls.iter().any(|url| may_run(&url)),
                 false => 2 * self.voter_urls.iter().filter(may_run).count() > self.voter_urls.len(),
@@ -138,7 +146,7 @@ impl<'a> ReadinessMonitor<'a> {
 
 /// Unlike `status.is_ready`, the node's entry in `members` does not depend on the index nodes.
 fn accepts_writes(status: &NodeStatus) -> bool {
-    status.is_voter
+    has_rejoined(status)
         && status.leader_id.is_some()
         && status
             .members

@@ -30,6 +30,9 @@ pub struct UpArgs {
     /// Number of replicas
     #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=99))]
     replicas: u16,
+    /// Number of further replicas without a vote, which replace lost ones of their zones
+    #[arg(long, default_value_t = 0, value_name = "N", value_parser = clap::value_parser!(u16).range(..=99))]
+    standbys: u16,
     /// Number of shards. Above 1, each replica is a log node and S x C index nodes
     #[arg(long, default_value_t = 1, value_name = "S", value_parser = clap::value_parser!(u16).range(1..=1024))]
     shards: u16,
@@ -63,6 +66,9 @@ struct ServeFlags {
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Layout {
     replicas: u16,
+    /// The number at the last start. A restart may add some, but any of them may vote by now.
+    #[serde(default)]
+    standbys: u16,
     shards: u16,
     /// Absent if the cluster is not sharded.
     copies: Option<u16>,
@@ -89,6 +95,7 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
     }
     let layout = Layout {
         replicas: args.replicas,
+        standbys: args.standbys,
         shards: args.shards,
         copies: args.copies.or((args.shards > 1).then_some(1)),
         base_port: args.base_port,
@@ -96,13 +103,15 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         has_api_keys: !api_keys.is_empty(),
     };
     let index_nodes_per_replica = usize::from(args.shards) * layout.copies.map_or(0, usize::from);
-    let node_count = usize::from(args.replicas) * (1 + index_nodes_per_replica);
+    let first_standby_index = usize::from(args.replicas) * (1 + index_nodes_per_replica);
+    let node_count = first_standby_index + usize::from(args.standbys);
     let ports: Vec<_> = (args.base_port..=u16::MAX).take(node_count).collect();
     ensure!(
         ports.len() == node_count,
         "--base-port {} leaves too few ports below 65536 for {node_count} nodes",
         args.base_port
     );
+    let (ports, standby_ports) = ports.split_at(first_standby_index);
     let (log_ports, index_ports) = ports.split_at(args.replicas.into());
 
     let directory = path::absolute(&args.data_dir)?;
@@ -112,11 +121,12 @@ pub async fn run(args: UpArgs) -> anyhow::Result<()> {
         directory: &directory,
         scheme: &layout.scheme,
         log_ports,
+        standby_ports,
         extra_seed_urls: &args.seeds,
     };
     // The replicas share the cores. Pools of all cores each slow one another's parallel indexing.
     let core_count = std::thread::available_parallelism()?.get();
-    let replica_share = core_count.div_ceil(args.replicas.into());
+    let replica_share = core_count.div_ceil((args.replicas + args.standbys).into());
     let thread_count = replica_share.max(MIN_THREAD_COUNT).min(core_count);
     shared.threads = settings.shared.threads.or(NonZeroUsize::new(thread_count));
     let log_nodes = planner.plan_log_nodes(&shared.to_arguments()?)?;
@@ -191,6 +201,12 @@ fn check_existing_layout(directory: &Path, layout: &Layout) -> anyhow::Result<bo
          TIDEGATE_CLUSTER_SECRET, or set has_api_keys to false in {LAYOUT_FILE_NAME}"
     );
     existing.has_api_keys = layout.has_api_keys;
+    ensure!(
+        layout.standbys >= existing.standbys,
+        "{directory:?} holds a cluster with --standbys {}, any of which may vote; use at least that many",
+        existing.standbys
+    );
+    existing.standbys = layout.standbys;
     ensure!(
         existing == *layout,
         "{directory:?} holds a cluster with --replicas {} --shards {}{} --base-port {} and {}:// URLs; \

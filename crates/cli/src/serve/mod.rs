@@ -7,8 +7,9 @@ mod settings;
 
 use std::fs::{self, Permissions};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
@@ -78,6 +79,7 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
         .shared
         .log_retention_mib
         .map(|size| u64::from(size) << 20);
+    let convert_seconds = |seconds: NonZeroU32| Duration::from_secs(seconds.get().into());
     let index_node = settings.member.index_node;
     let mut config = ServerConfig {
         tls: settings.get_tls_files()?,
@@ -94,9 +96,10 @@ pub async fn run(args: ServeArgs) -> anyhow::Result<()> {
             deleted_data_retention: settings
                 .shared
                 .deleted_data_retention_s
-                .map_or(NodeConfig::DEFAULT_DELETED_DATA_RETENTION, |seconds| {
-                    std::time::Duration::from_secs(seconds.get().into())
-                }),
+                .map_or(NodeConfig::DEFAULT_DELETED_DATA_RETENTION, convert_seconds),
+            is_standby: settings.member.standby == Some(true),
+            member_timeout: (settings.shared.member_timeout_s)
+                .map_or(NodeConfig::DEFAULT_MEMBER_TIMEOUT, convert_seconds),
             cluster_secret: None,
             forwarding: ConnectionOptions {
                 api_key: None,

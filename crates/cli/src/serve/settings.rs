@@ -53,6 +53,18 @@ pub struct MemberSettings {
         value_delimiter = ','
     )]
     pub seeds: Option<Vec<String>>,
+    /// Join the cluster of --seeds as a replica without a vote, unless it already lists this node.
+    /// It serves all requests, and takes the vote of a lost replica of its zone
+    #[arg(
+        long,
+        env = "TIDEGATE_STANDBY",
+        value_parser = BoolishValueParser::new(),
+        value_name = "BOOL",
+        num_args = 0..=1,
+        require_equals = true,
+        default_missing_value = "true"
+    )]
+    pub standby: Option<bool>,
 }
 
 /// The settings that the nodes of a cluster usually share.
@@ -77,6 +89,10 @@ pub struct SharedSettings {
         value_name = "SECONDS"
     )]
     pub deleted_data_retention_s: Option<NonZeroU32>,
+    /// Time after which a silent replica counts as lost: a standby of its zone takes its vote, and
+    /// purges succeed without it [default: 60]
+    #[arg(long, env = "TIDEGATE_MEMBER_TIMEOUT_S", value_name = "SECONDS")]
+    pub member_timeout_s: Option<NonZeroU32>,
     /// PEM certificate chain; with it, clients must use TLS
     #[arg(long, env = "TIDEGATE_TLS_CERT", value_name = "FILE")]
     pub tls_cert: Option<PathBuf>,
@@ -166,6 +182,14 @@ impl Settings {
         if member.index_node.is_some() && member.seeds.as_ref().is_none_or(Vec::is_empty) {
             bail!("--index-node needs --seeds, with the URL of at least one log node");
         }
+        if member.standby == Some(true) {
+            if member.index_node.is_some() {
+                bail!("--standby and --index-node exclude each other; a standby is a log node");
+            }
+            if member.seeds.as_ref().is_none_or(Vec::is_empty) {
+                bail!("--standby needs --seeds, with the URLs of the cluster's members");
+            }
+        }
         let mut seeds = member.seeds.iter().flatten();
         if let Some(url) = seeds.find(|url| settings.requires_tls() && !is_tls_url(url)) {
             bail!("with --tls-cert, --seeds must start with https://, got {url:?}");
@@ -218,6 +242,7 @@ impl MemberSettings {
             index_node: self.index_node.or(fallback.index_node),
             zone: self.zone.or(fallback.zone),
             seeds: self.seeds.or(fallback.seeds),
+            standby: self.standby.or(fallback.standby),
         }
     }
 }
@@ -236,6 +261,7 @@ impl SharedSettings {
             deleted_data_retention_s: self
                 .deleted_data_retention_s
                 .or(fallback.deleted_data_retention_s),
+            member_timeout_s: self.member_timeout_s.or(fallback.member_timeout_s),
             tls_cert: self.tls_cert.or(fallback.tls_cert),
             tls_key: self.tls_key.or(fallback.tls_key),
             tls_ca: self.tls_ca.or(fallback.tls_ca),
@@ -272,6 +298,10 @@ impl SharedSettings {
                 "--deleted-data-retention-s",
                 self.deleted_data_retention_s
                     .map(|seconds| seconds.to_string()),
+            ),
+            (
+                "--member-timeout-s",
+                self.member_timeout_s.map(|seconds| seconds.to_string()),
             ),
             (
                 "--log-format",
@@ -415,6 +445,8 @@ mod tests {
             ("threads = 0", "threads: "),
             ("enable_fault_injection = true", "unknown setting"),
             ("require_api_key = true", "no API key"),
+            ("standby = true", "--standby needs --seeds"),
+            ("member_timeout_s = 0", "member_timeout_s: "),
             ("index_node = 3", "--index-node needs --seeds"),
             (
                 "tls_cert = \"c\"\nseeds = [\"https://a:1\", \"http://b:1\"]",

@@ -25,6 +25,7 @@ mod shard_commands;
 mod shard_copies;
 mod shards;
 mod space;
+mod standbys;
 mod status;
 mod tenants;
 mod vectors;

@@ -52,3 +52,28 @@ async fn a_member_without_a_vote_does_not_raise_the_quorum_size() -> Result<()> 
     assert_eq!(client.get_metric("tidegate_members").await?, 3.0);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_space_alarm_fails_the_quorum_probe_while_the_other_voters_accept_upserts() -> Result<()>
+{
+    let mut fixture = Fixture::start(3).await?;
+    for (alarmed_index, expected) in [(2, [200, 200, 503]), (1, [200; 3])] {
+        // Above the limit of exhaustion, so that the node keeps up and serves reads.
+        let fault = json!({"available_disk_bytes": 768 << 20});
+        fixture.cluster.nodes[alarmed_index]
+            .inject_faults(fault)
+            .await?;
+        let client = &fixture.clients[alarmed_index];
+        wait_for_metric(client, "tidegate_space_alarm", |value| value == 1.0).await?;
+        wait_until("the probes", async || {
+            for (client, expected) in fixture.clients.iter().zip(expected) {
+                ensure!(client.0.get_text("/readyz").await?.0 == 200);
+                let (status, body) = client.0.get_text("/readyz/quorum").await?;
+                ensure!(status == expected, "{body}");
+            }
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}

@@ -141,6 +141,33 @@ async fn the_command_purges_every_node_and_reports_those_that_it_cannot_reach() 
 }
 
 #[tokio::test]
+async fn a_lost_replica_blocks_no_purge_and_erases_the_data_when_it_returns() -> Result<()> {
+    let mut options = ClusterOptions::new(BINARY, 3);
+    options.arguments.push("--member-timeout-s=1".to_owned());
+    let mut fixture = Fixture::start_with(&options).await?;
+    delete_marked_rows(&mut fixture).await?;
+    fixture.cluster.nodes[2].kill().await?;
+    let output = wait_until("a purge without the lost replica", async || {
+        let (is_success, output) = run_purge(&fixture.cluster.nodes[0])?;
+        ensure!(is_success, "{output}");
+        Ok(output)
+    })
+    .await?;
+    assert!(output.contains("r2: deferred"), "{output}");
+    check_no_markers(&fixture)?;
+    assert!(!find_markers(&fixture.cluster.nodes[2])?.is_empty());
+    fixture.recover().await?;
+    wait_until_purged(&fixture.cluster.nodes[2]).await?;
+    // A state transfer alone would have replaced most files.
+    wait_until("the missed purge", async || {
+        let log = fixture.cluster.nodes[2].read_log();
+        ensure!(log.contains("purged deleted data on request"));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
 async fn a_purge_fails_for_a_stopped_node_whose_url_another_node_has_taken() -> Result<()> {
     let mut fixture =
         Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(1, 1)).await?;

@@ -165,7 +165,8 @@ fn compute_health(
     let (monitor, view) = (&context.health, context.view.borrow().clone());
     let peers = monitor.peers.lock();
     let voters = view.membership.voter_ids();
-    let mut round_trips = vec![Duration::ZERO];
+    let own_round_trip = (!view.is_standby(context.get_replica())).then_some(Duration::ZERO);
+    let mut round_trips = Vec::from_iter(own_round_trip);
     round_trips.extend(voters.filter_map(|voter| get_round_trip(peers.get(&voter)?)));
     round_trips.sort();
     NodeHealth {

@@ -23,6 +23,13 @@
 //! voter, except those that are known to have been removed. A node still asks each of its own seeds
 //! once, because a removed one may have been added again. A seed that is not an advertised URL, such
 //! as a DNS alias, is always awaited, because it may name another node by now.
+//!
+//! # Standbys
+//!
+//! An old disk does not know that a standby has been promoted either, so a standby among the seeds is
+//! awaited too. A recovery [can do without a few](count_dispensable_standbys), and the invariant holds
+//! without any such choice of them. That applies only to a standby that an earlier entry lists too, so
+//! the node that a member command adds is always awaited, and counts as a witness of that command.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,7 +86,7 @@ pub enum RevivalCause {
     StoppedVoters(BTreeSet<ReplicaId>),
     /// The seeds of these of its voters name too few voters. Those of one would suffice.
     MissingSeeds(BTreeSet<ReplicaId>),
-    /// It knows the URLs of these voters as removed, so it awaits them under no seeds.
+    /// It knows the URLs of these voters as removed or as standbys, so no seeds make it await them all.
     ReusedUrls(BTreeSet<ReplicaId>),
 }
 
@@ -98,6 +105,10 @@ impl<Url: Ord> MembershipRecord<Url> {
             .filter(|(replica, _)| self.voter_sets.iter().any(|set| set.contains(replica)))
     }
 
+    fn has_standby_at(&self, url: &Url) -> bool {
+        self.has_member_at(url) && self.iter_voters().all(|voter| voter.1 != url)
+    }
+
     /// Returns the voters of which a recovery after a reboot can do without any one.
     fn iter_dispensable_voters(&self) -> impl Iterator<Item = ReplicaId> {
         let voters = match &self.voter_sets[..] {
@@ -113,6 +124,13 @@ impl<Url: Ord> MembershipRecord<Url> {
         self.iter_voters()
             .any(|voter| *voter.0 == replica && (is_sole_voter || voter.1 == url))
     }
+}
+
+/// Returns how many silent standbys a recovery of `voter_sets` can do without: the size of the largest
+/// minority. With more, too few witnesses could remain once standbys have replaced that many voters.
+pub fn count_dispensable_standbys(voter_sets: &[BTreeSet<ReplicaId>]) -> usize {
+    let voter_count = voter_sets.iter().map(BTreeSet::len).min().unwrap_or(0);
+    voter_count.saturating_sub(1) / 2
 }
 
 /// Returns the size of the largest minority of `voter_count` voters, plus one.
@@ -170,6 +188,38 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             && !membership.has_member_at(url)
     }
 
+    /// Removes the standbys of `membership` at `position` from `silent_seeds`, if a recovery can do
+    /// without all of them.
+    pub fn remove_dispensable_standbys(
+        &self,
+        silent_seeds: &mut BTreeSet<Url>,
+        position: LogPosition,
+        membership: &MembershipRecord<Url>,
+    ) {
+        // The leader that checks a change need not know of an entry that was never committed.
+        let is_dispensable = |url: &Url| {
+            membership.has_standby_at(url)
+                && (self.iter_earlier_listings(url, position)).any(|(position, record)| {
+                    position.index == 0 || record.previous_index.is_some()
+                })
+        };
+        let standby_count = silent_seeds
+            .iter()
+            .filter(|url| is_dispensable(url))
+            .count();
+        if standby_count <= count_dispensable_standbys(&membership.voter_sets) {
+            silent_seeds.retain(|url| !is_dispensable(url));
+        }
+    }
+
+    fn iter_earlier_listings(
+        &self,
+        url: &Url,
+        position: LogPosition,
+    ) -> impl Iterator<Item = (&LogPosition, &MembershipRecord<Url>)> {
+        (self.records.range(..position)).filter(|(_, record)| record.has_member_at(url))
+    }
+
     /// Returns a membership for which a change from `current_voter_urls` to `voters` would break the module's
     /// invariant, if only `informed_voters` store that change.
     pub fn find_revivable_membership(
@@ -214,6 +264,19 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                 awaited_urls.contains(&voter.url) || remaining_voters.contains(&voter.replica)
             });
             let possible_witnesses = select_voters(&|voter| is_awaited(&voter.url));
+            let former_standbys = select_voters(&|voter| {
+                record.has_standby_at(&voter.url)
+                    && self
+                        .iter_earlier_listings(&voter.url, position)
+                        .next()
+                        .is_some()
+            });
+            let count_indispensable = |replicas: &BTreeSet<ReplicaId>| {
+                let standby_count = replicas.intersection(&former_standbys).count();
+                replicas.len() - standby_count.min(count_dispensable_standbys(&record.voter_sets))
+            };
+            let possible_count = count_indispensable(&possible_witnesses);
+            let awaited_count = count_indispensable(&awaited);
             // A removed voter of `record` also costs it the witnesses that only its seeds name.
             let loses_seeds = removed_voters
                 .iter()
@@ -233,8 +296,7 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
             // No seeds can make up for URLs that were removed.
             let required_awaited_count = match silent_voter {
                 Some(_) => required_count,
-                None => possible_witnesses
-                    .len()
+                None => possible_count
                     .clamp(required_count, count_required_awaited_voters(voters.len())),
             };
             let witnesses = select_voters(&|voter| {
@@ -242,19 +304,20 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
                     && (informed_voters.contains(&voter.replica)
                         || voter.committed_membership > Some(position))
             });
-            let cause = if witnesses.len().max(retained_count) >= required_count
-                && awaited.len().max(retained_count) >= required_awaited_count
+            let cause = if count_indispensable(&witnesses).max(retained_count) >= required_count
+                && awaited_count.max(retained_count) >= required_awaited_count
             {
                 return None;
-            } else if awaited.len() >= required_awaited_count {
+            } else if awaited_count >= required_awaited_count {
                 RevivalCause::StoppedVoters(&awaited - &witnesses)
-            } else if possible_witnesses.len() >= required_count {
+            } else if possible_count >= required_count {
                 match remaining_voters.is_disjoint(informed_voters) {
                     true => RevivalCause::StoppedVoters(remaining_voters.clone()),
                     false => RevivalCause::MissingSeeds(&remaining_voters & informed_voters),
                 }
             } else {
-                RevivalCause::ReusedUrls(select_voters(&|voter| !is_awaited(&voter.url)))
+                let reused = select_voters(&|voter| !is_awaited(&voter.url));
+                RevivalCause::ReusedUrls(&reused | &former_standbys)
             };
             Some(RevivableMembership {
                 voters: record.iter_voters().map(|(&replica, _)| replica).collect(),

@@ -64,6 +64,7 @@
 mod confirmation;
 mod memberships;
 mod partial;
+mod voter_sets;
 
 use std::collections::BTreeSet;
 
@@ -74,10 +75,12 @@ pub use self::confirmation::{
 };
 pub use self::memberships::{
     MembershipRecord, MembershipRecords, ProposedVoter, RevivableMembership, RevivalCause,
+    count_dispensable_standbys,
 };
 pub use self::partial::{
     DiskState, EvidenceRule, PartialRejoin, RunId, RunReport, RunReports, is_half_sufficient,
 };
+pub use self::voter_sets::{can_commit_alone, find_evidence_rule};
 use crate::config::ReplicaId;
 
 const EPOCH_SHIFT: u32 = 32;

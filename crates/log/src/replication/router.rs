@@ -33,6 +33,8 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Follower {
+    /// As of its last append.
+    is_standby: bool,
     /// Whether its stream of appends is open and has had a match.
     is_streaming: bool,
     /// The index after the last entry that was sent to it.
@@ -116,9 +118,11 @@ impl ReplicationRouter {
         mut request: AppendRequest,
         entry_bytes: usize,
     ) -> Request {
+        let is_standby = context.view.borrow().is_standby(target);
         let mut state = self.state.lock();
         let first_index = request.prev_log_id.next_index();
         let follower = state.get_follower(target);
+        follower.is_standby = is_standby;
         follower.sent_index = first_index + request.entries.len() as u64;
         follower.unanswered_since.get_or_insert_with(Instant::now);
         // An extended interval doubles the entries' size, but not the load on the leader's link.
@@ -165,7 +169,8 @@ impl State {
         self.followers.entry(replica).or_default()
     }
 
-    /// Returns the other streaming followers in the zone of `target`.
+    /// Returns the other streaming followers with the zone and the role of `target`. A voter that got
+    /// its fragments through a standby would let that delay commits.
     fn list_neighbors(&self, context: &Context, target: ReplicaId) -> Vec<ReplicaId> {
         let view = context.view.borrow();
         let get_zone = |replica| view.get_member(replica).map(|member| &member.zone);
@@ -174,6 +179,7 @@ impl State {
                 && follower.is_streaming
                 && replica != target
                 && get_zone(replica) == get_zone(target)
+                && follower.is_standby == self.followers[&target].is_standby
         });
         neighbors.map(|(&replica, _)| replica).collect()
     }
@@ -192,6 +198,7 @@ impl State {
         let list_relays = |is_any_zone: bool, has_entries: &dyn Fn(&Follower) -> bool| {
             let relays = self.followers.iter().filter(|(replica, relay)| {
                 (is_any_zone || neighbors.contains(replica))
+                    && (follower.is_standby || !relay.is_standby)
                     && relay.is_responsive()
                     && has_entries(relay)
             });
@@ -325,6 +332,22 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn a_voter_pulls_from_no_standby() {
+        let mut state = State::default();
+        for (replica, index, is_standby) in [(0, 10, false), (1, 100, true), (2, 10, true)] {
+            *state.get_follower(replica) = Follower {
+                is_standby,
+                is_streaming: true,
+                sent_index: index + 1,
+                acknowledged_index: index,
+                ..Follower::default()
+            };
+        }
+        assert_eq!(state.select_pull_relay(0, &[], 1), None);
+        assert_eq!(state.select_pull_relay(2, &[1], 1), Some(1));
+    }
 
     /// Of the zone of followers 0 to 3, only 3 is current.
     #[test]

@@ -115,7 +115,7 @@ pub(crate) enum Request {
     Rejoin {
         replica: ReplicaId,
     },
-    /// The only request that is accepted from or by a node with no cluster.
+    /// It is accepted from or by a node with no cluster.
     Describe,
     Waive(Waiver),
     ChangeMembership(MembershipChange),
@@ -188,6 +188,12 @@ pub(crate) enum Request {
     },
     /// Asks whether the voter's present run has granted this vote. Needs cluster version 5.
     ConfirmVote(Vote),
+    /// Asks the leader to make the node at `url` a standby. Unless `is_requested`, it does so only if it
+    /// has evicted that node. A node with no cluster may send it. Needs cluster version 5.
+    JoinAsStandby {
+        url: String,
+        is_requested: bool,
+    },
 }
 
 /// The body of an envelope.

@@ -213,7 +213,7 @@ async fn handle_envelope(link: &Link, envelope: Envelope<Request>) -> (u64, Repl
     if !link.is_from_own_cluster(&envelope)
         && !matches!(
             envelope.body,
-            Request::Describe | Request::DescribeWithDetails
+            Request::Describe | Request::DescribeWithDetails | Request::JoinAsStandby { .. }
         )
     {
         // A node with no cluster may just have been made a member, so it should ask its seeds.

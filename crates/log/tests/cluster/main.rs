@@ -21,6 +21,7 @@ mod repeats;
 mod replication;
 mod silent_voters;
 mod sole_copy;
+mod standbys;
 mod striping;
 mod transfers;
 mod unreachable_leader;

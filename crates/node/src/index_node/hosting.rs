@@ -434,6 +434,8 @@ mod tests {
             cluster_secret: None,
             log_retention_bytes: None,
             deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+            is_standby: false,
+            member_timeout: NodeConfig::DEFAULT_MEMBER_TIMEOUT,
             forwarding: Default::default(),
             shard_api_key: None,
         };

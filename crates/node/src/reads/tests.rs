@@ -24,6 +24,8 @@ pub(super) async fn start_node(data_directory: &Path) -> Arc<LogNode> {
         cluster_secret: None,
         log_retention_bytes: None,
         deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+        is_standby: false,
+        member_timeout: NodeConfig::DEFAULT_MEMBER_TIMEOUT,
         forwarding: Default::default(),
         shard_api_key: None,
     };

@@ -25,6 +25,7 @@ pub(super) fn create_routes() -> ApiRouter {
         .routes(routes!(check_health))
         .routes(routes!(check_readiness))
         .routes(routes!(check_write_readiness))
+        .routes(routes!(check_quorum_readiness))
         .routes(routes!(get_metrics))
 }
 
@@ -66,6 +67,20 @@ async fn check_write_readiness(State(service): State<Arc<Service>>) -> HttpResul
     let message = "the node is replaying the log, cut off from its quorum or shutting down; see \
                    /v1/status";
     Err(build_refusal(&service, message).into())
+}
+
+/// Check that the node is ready, and that no space alarm excludes it from the quorum for upserts.
+///
+/// Once upserts have stopped anyway, an alarm does not count, so that reads and deletes still find a node.
+#[utoipa::path(get, path = "/readyz/quorum", tag = "monitoring", security(()),
+    responses((status = OK, description = "The node counts as available", body = Success)))]
+async fn check_quorum_readiness(State(service): State<Arc<Service>>) -> HttpResult<Json<Success>> {
+    if service.node.is_excluded_by_space_alarm() {
+        let message = "the node has a space alarm, so upserts depend on the other voters; see \
+                       /v1/status";
+        return Err(build_refusal(&service, message).into());
+    }
+    check_readiness(State(service)).await
 }
 
 fn build_refusal(service: &Service, message: &str) -> Error {

@@ -1,6 +1,7 @@
 //! Removing deleted data from the disks. It needs the admin role.
 
 use serde::Serialize;
+use tidegate_node::PurgeOutcome;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
@@ -16,7 +17,7 @@ pub(super) fn create_routes() -> ApiRouter {
 
 #[derive(Serialize, ToSchema)]
 struct PurgeResponse {
-    /// Whether every node has purged its disk.
+    /// Whether every node has purged its disk, or is lost and will purge it if it returns.
     is_complete: bool,
     /// The log nodes, and then the index nodes.
     nodes: Vec<NodePurgeResult>,
@@ -25,9 +26,11 @@ struct PurgeResponse {
 #[derive(Serialize, ToSchema)]
 struct NodePurgeResult {
     node_id: String,
-    /// Why deleted data may remain on the node. Absent if it has purged its disk.
+    /// Why deleted data may remain on the node. Absent if it has purged its disk, or if `is_deferred`.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+    /// Whether the replica has been silent for the member timeout. Its disk is purged if it returns.
+    is_deferred: bool,
 }
 
 /// Remove from every node's disk all data that was deleted or overwritten before this request.
@@ -40,9 +43,13 @@ async fn purge_deleted_data(mut call: Call) -> HttpResult<Json<PurgeResponse>> {
     let nodes = Vec::from_iter(
         results
             .into_iter()
-            .map(|(node_id, result)| NodePurgeResult {
+            .map(|(node_id, outcome)| NodePurgeResult {
                 node_id,
-                error: result.err().map(|error| error.message),
+                is_deferred: matches!(outcome, PurgeOutcome::Deferred),
+                error: match outcome {
+                    PurgeOutcome::Failed(error) => Some(error.message),
+                    PurgeOutcome::Purged | PurgeOutcome::Deferred => None,
+                },
             }),
     );
     Ok(Json(PurgeResponse {

@@ -34,9 +34,12 @@ pub struct NodeStatus {
     pub leader_id: Option<String>,
     /// Whether the node counts toward elections and commits.
     pub is_voter: bool,
+    /// Whether the node is a member that follows the log without a vote.
+    #[serde(default)]
+    pub is_standby: bool,
     /// Whether the node is caught up and serves reads.
     pub is_ready: bool,
-    /// Why the node does not vote.
+    /// Why the node does not vote or, as a standby, could not be promoted.
     pub recovery_cause: Option<String>,
     /// Describes the lack of memory or disk space while a log node has a space alarm.
     pub space_alarm: Option<String>,
@@ -182,7 +185,7 @@ pub struct MemberStatus {
     pub zone: String,
     /// Whether the member counts toward elections and commits.
     pub is_voter: bool,
-    /// Whether the member's addition is unfinished, so that no quorum includes it.
+    /// Whether the member is a standby, which no quorum includes. A new voter is one until it has caught up.
     #[serde(default)]
     pub is_learner: bool,
     /// Whether the member serves reads.
@@ -201,6 +204,10 @@ pub struct MemberStatus {
     pub build: Option<BuildVersion>,
 }
 
+pub(crate) fn is_standby(status: &proto::StatusResponse) -> bool {
+    (status.members.iter()).any(|member| member.is_learner && member.node_id == status.node_id)
+}
+
 impl From<proto::StatusResponse> for NodeStatus {
     fn from(status: proto::StatusResponse) -> Self {
         let role = match status.role() {
@@ -210,6 +217,7 @@ impl From<proto::StatusResponse> for NodeStatus {
         };
         Self {
             role: role.to_owned(),
+            is_standby: is_standby(&status),
             index_nodes: convert_all(status.index_nodes),
             shards: convert_all(status.shards),
             unavailable_shards: status.unavailable_shards,

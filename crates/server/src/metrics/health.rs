@@ -7,6 +7,8 @@ use prometheus_client::registry::Registry;
 use tidegate_node::Node;
 use tidegate_proto::{NodeRole, StatusResponse};
 
+use crate::http::status::is_standby;
+
 /// A connected node renews its confirmation twice within this time.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(1);
 
@@ -37,6 +39,13 @@ pub(super) fn register_checksum_gauges(registry: &mut Registry, status: &StatusR
 /// A gauge that does not apply to the node's role is absent, so no alert can match it.
 pub(super) fn register_role_gauges(registry: &mut Registry, node: &Node, status: &StatusResponse) {
     if status.role() != NodeRole::Index {
+        registry.register(
+            "standby",
+            "1 if the node follows the log without a vote",
+            ConstGauge::new(f64::from(is_standby(status))),
+        );
+    }
+    if status.role() != NodeRole::Index && !is_standby(status) {
         let has_space = node
             .get_log_node()
             .is_ok_and(|node| !node.get_space_status().is_exhausted);

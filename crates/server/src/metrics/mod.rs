@@ -79,7 +79,7 @@ fn register_node_gauges(registry: &mut Registry, service: &Service, status: &Sta
         ),
         (
             "members",
-            "Replicas in the cluster, except new ones that have no vote yet",
+            "Replicas in the cluster, except standbys",
             voters.count() as f64,
         ),
         (

@@ -63,7 +63,7 @@ impl StartupService {
             || create_readiness_error(REFUSAL_MESSAGE, Watermark(Timestamp::ZERO));
         let operation = match request.uri().path() {
             "/healthz" => return Ok(SUCCESS.into_response()),
-            "/readyz" | "/readyz/writes" => return Err(create_not_ready()),
+            "/readyz" | "/readyz/writes" | "/readyz/quorum" => return Err(create_not_ready()),
             "/v1/status" => return Ok(Json(NodeStatus::from(get_status()?)).into_response()),
             "/tidegate.v1.Tidegate/Status" => {
                 return Ok(create_unary_response(encode_message(&get_status()?)));

@@ -142,6 +142,8 @@ pub fn create_config(listener: &TcpListener, directory: &TempDir) -> ServerConfi
             cluster_secret: None,
             log_retention_bytes: None,
             deleted_data_retention: NodeConfig::DEFAULT_DELETED_DATA_RETENTION,
+            is_standby: false,
+            member_timeout: NodeConfig::DEFAULT_MEMBER_TIMEOUT,
             forwarding: ConnectionOptions::default(),
         },
         credentials: Default::default(),

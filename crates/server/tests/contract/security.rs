@@ -91,7 +91,7 @@ async fn an_index_node_does_not_lend_its_own_key_to_a_caller() {
 
 /// Sends every documented operation with every key.
 async fn check_http_roles(node: &TestNode) {
-    const PUBLIC_PATHS: [&str; 3] = ["/healthz", "/readyz", "/readyz/writes"];
+    const PUBLIC_PATHS: [&str; 4] = ["/healthz", "/readyz", "/readyz/writes", "/readyz/quorum"];
     let document = node.get("/openapi.json").await.expect_success();
     for (template, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {

@@ -142,7 +142,7 @@ impl Term {
         };
         let snapshot = shared.store.pin_latest();
         Observation {
-            log_nodes: shared.log.list_members(),
+            log_nodes: shared.log.list_voters(),
             empty_copy_bytes: EMPTY_COPY_BYTES,
             collections: snapshot.list_tables().map(observe_collection).collect(),
             ..shared.observe_nodes()

@@ -54,6 +54,8 @@ pub struct Machine {
     pub node: Option<Rc<Node>>,
     pub log_faults: LogFaults,
     pub indexing_delay: Duration,
+    /// The lowest replica that starts as a standby, if the cluster has any.
+    pub first_standby: Option<ReplicaId>,
     /// Changes the settings of the log at each start.
     pub configure: Option<fn(&mut LogConfig)>,
 }
@@ -85,9 +87,21 @@ impl Nodes {
             .collect()
     }
 
+    /// In a cluster with standbys, it suffices that the replica could be promoted.
     pub fn is_voting(&self, replica: ReplicaId) -> bool {
-        self.get_node(replica)
-            .is_some_and(|node| node.log.get_status().is_voter)
+        let has_standbys = self.get_machine(replica).borrow().first_standby.is_some();
+        self.get_node(replica).is_some_and(|node| {
+            let status = node.log.get_status();
+            status.is_voter || (has_standbys && status.recovery_cause.is_none())
+        })
+    }
+
+    /// Returns whether every replica runs, and lists `expected` voters.
+    pub fn has_voter_count(&self, expected: u32) -> bool {
+        (0..self.get_count()).all(|replica| {
+            (self.get_node(replica))
+                .is_some_and(|node| node.log.list_voters().len() as u32 == expected)
+        })
     }
 
     /// A replica that was removed while it was cut off still counts itself as a voter.

@@ -76,6 +76,11 @@ struct Arguments {
     /// Also reboot machines while other voters stay down.
     #[arg(long)]
     silent_voters: bool,
+    /// How many of the replicas start as standbys. They replace voters that stay down for 3 s.
+    #[arg(long, default_value_t = 0, conflicts_with_all = [
+        "founders", "removable_replicas", "earlier_memberships", "forced_recoveries", "damaged_rows",
+    ])]
+    standbys: u32,
     /// Let every disk be lost or rolled back at once, which the promises do not cover.
     #[arg(long)]
     lose_all_disks: bool,
@@ -125,6 +130,9 @@ fn run_seeds(arguments: &Arguments) -> bool {
                     (arguments.removable_replicas > 0)
                         .then(|| format!("--removable-replicas={}", arguments.removable_replicas)),
                 )
+                .args(
+                    (arguments.standbys > 0).then(|| format!("--standbys={}", arguments.standbys)),
+                )
                 .arg(format!("--seconds={}", arguments.seconds))
                 .args(
                     arguments
@@ -168,6 +176,18 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
     let _clock_guard = mad_turmoil::time::SimClocksGuard::init();
 
     let mut cluster = Cluster::start(directory.path(), arguments.replicas, arguments.seed);
+    let founder_count = (arguments.replicas.checked_sub(arguments.standbys))
+        .filter(|&count| count > 0)
+        .ok_or("--standbys must be below --replicas")?;
+    if arguments.standbys > 0 {
+        for replica in 0..arguments.replicas {
+            cluster
+                .nodes
+                .get_machine(replica)
+                .borrow_mut()
+                .first_standby = Some(founder_count);
+        }
+    }
     if let Some(scenario) = arguments.scenario {
         return run_scenario(&mut cluster, scenario).map(|()| "the scenario".into());
     }
@@ -175,7 +195,7 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
     let workload = workload::start_workload(
         &mut cluster,
         history.clone(),
-        arguments.founders.unwrap_or(arguments.replicas),
+        arguments.founders.unwrap_or(founder_count),
     );
     cluster.run_until("founding", RECOVERY_TIMEOUT, |_| workload.has_started())?;
 
@@ -193,7 +213,9 @@ fn run_simulation(arguments: &Arguments) -> turmoil::Result<String> {
     })?;
     let write_count = history.borrow().count_acknowledged_writes();
     cluster.run_until("recovery", RECOVERY_TIMEOUT, |nodes| {
-        nodes.are_all_voting() && history.borrow().count_acknowledged_writes() > write_count
+        nodes.are_all_voting()
+            && (arguments.standbys == 0 || nodes.has_voter_count(founder_count))
+            && history.borrow().count_acknowledged_writes() > write_count
     })?;
     workload.stop();
     cluster.run_until("convergence", RECOVERY_TIMEOUT, |nodes| {

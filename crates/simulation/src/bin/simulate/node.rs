@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 use tidegate_core::{Error, Result, SessionToken, Timestamp, Watermark};
-use tidegate_log::{LogConfig, Member, ReplicaId, ReplicatedLog};
+use tidegate_log::{LogConfig, Member, NodeReport, ReplicaId, ReplicatedLog};
 use tidegate_node::gate::{Gate, GateOutcome, GateSource, ReadRequirements};
 use tidegate_proto::ReadOptions;
 use tidegate_store::file::simulate_full_disk;
@@ -25,6 +25,8 @@ use crate::transfer::TransferInterrupter;
 
 /// Small, so that a replica that was down for a few seconds needs a state transfer.
 const RETENTION_BYTES: u64 = 32 << 10;
+/// Short, so that many faults interrupt a replacement.
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What the gate sees of a replica.
 #[derive(Clone)]
@@ -94,9 +96,10 @@ impl Node {
         let members: Vec<_> = status.members.iter().map(|member| member.replica).collect();
         let applied = self.store.get_applied_timestamp();
         format!(
-            "leader {:?}, term {}, members {members:?}, {:?}, {:?}, applied {applied}",
+            "leader {:?}, term {}, members {members:?}, standbys {:?}, {:?}, {:?}, applied {applied}",
             status.leader,
             status.term,
+            status.learners,
             status.recovery_cause,
             self.log.get_checksum_state()
         )
@@ -209,6 +212,10 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         outage_retention_bytes: 0,
         ..LogConfig::new(directory.join("log"), member)
     };
+    let first_standby = machine.borrow().first_standby;
+    if let Some(first_standby) = first_standby {
+        (config.is_standby, config.member_timeout) = (replica >= first_standby, MEMBER_TIMEOUT);
+    }
     if let Some(configure) = machine.borrow().configure {
         configure(&mut config);
     }
@@ -257,6 +264,13 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
         }
         for request in node.requests.take() {
             tokio::task::spawn_local(request);
+        }
+        if first_standby.is_some() {
+            let floor = node.log.get_freshness_floor(Duration::from_secs(5));
+            node.log.set_local_report(NodeReport {
+                is_ready: floor.is_some_and(|floor| source.get_watermark().covers(floor)),
+                ..NodeReport::default()
+            });
         }
         interrupter.prepare_next_attempt(rand::random());
         let snapshot = node.store.pin_latest();

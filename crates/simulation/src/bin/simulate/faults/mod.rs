@@ -62,6 +62,8 @@ enum Fault {
     RestartOthers,
     /// Powers off as many machines as the cluster must recover from without some of them.
     RecoverWithSilentVoters,
+    /// Keeps a machine off, among otherwise healthy ones, until about the start of its replacement.
+    LoseMachine,
     /// Changes a row in the checkpoint, such that no CRC shows it.
     DamageRows,
     /// Ends all faults except crashes and removals.
@@ -103,6 +105,9 @@ pub struct FaultInjector {
     /// The replicas below this number may be removed.
     removable_count: u32,
     founder_count: u32,
+    standby_count: u32,
+    /// The standbys that the leader has listed last.
+    standbys: Vec<ReplicaId>,
     is_verbose: bool,
     /// Replicas that restarted from an old or empty disk and have not voted since, or have wrong rows.
     damaged: BTreeSet<ReplicaId>,
@@ -128,9 +133,15 @@ impl FaultInjector {
         if arguments.silent_voters {
             weights.extend([(Fault::PowerOffAll, 2), (Fault::RestartOthers, 12)]);
             // No replica recovers without a voter during a change of the voters.
-            if arguments.removable_replicas == 0 && arguments.founders.is_none() {
+            if arguments.removable_replicas == 0
+                && arguments.founders.is_none()
+                && arguments.standbys == 0
+            {
                 weights.push((Fault::RecoverWithSilentVoters, 4));
             }
+        }
+        if arguments.standbys > 0 {
+            weights.extend([(Fault::LoseMachine, 8), (Fault::PowerOffAll, 1)]);
         }
         if arguments.damaged_rows {
             weights.push((Fault::DamageRows, 10));
@@ -140,6 +151,8 @@ impl FaultInjector {
             can_lose_all_disks: arguments.lose_all_disks,
             removable_count: arguments.removable_replicas,
             founder_count: arguments.founders.unwrap_or(arguments.replicas),
+            standby_count: arguments.standbys,
+            standbys: Vec::from_iter(arguments.replicas - arguments.standbys..arguments.replicas),
             is_verbose: arguments.verbose,
             damaged: BTreeSet::new(),
             suspects: BTreeSet::new(),
@@ -185,6 +198,7 @@ impl FaultInjector {
             self.damaged
                 .retain(|&replica| !cluster.nodes.is_voting(replica));
             self.replace_stopped_nodes(cluster)?;
+            self.count_replacements(&cluster.nodes);
             let &(fault, _) = self
                 .weights
                 .choose_weighted(&mut rand::rng(), |entry| entry.1)?;
@@ -212,6 +226,17 @@ impl FaultInjector {
             }
         }
         Ok(())
+    }
+
+    fn count_replacements(&mut self, nodes: &Nodes) {
+        let statuses = (0..nodes.get_count())
+            .filter_map(|replica| Some((replica, nodes.get_node(replica)?.log.get_status())));
+        for (replica, status) in statuses.filter(|_| self.standby_count > 0) {
+            if status.leader == Some(replica) && status.learners.len() == self.standbys.len() {
+                self.counts.replacement_count += usize::from(status.learners != self.standbys);
+                self.standbys = status.learners;
+            }
+        }
     }
 
     pub fn remove_faults(&mut self, cluster: &mut Cluster) -> turmoil::Result {
@@ -296,7 +321,9 @@ impl FaultInjector {
                     .iter()
                     .filter(|&&other| other != replica)
                     .count();
-                let min_voter_count = replicas.len().saturating_sub(self.removable_count as usize);
+                let min_voter_count = replicas
+                    .len()
+                    .saturating_sub((self.removable_count + self.standby_count) as usize);
                 if self.can_lose_all_disks || 2 * (other_count + 1) < min_voter_count {
                     self.damaged.insert(replica);
                     crash_replica(cluster, replica);
@@ -350,6 +377,11 @@ impl FaultInjector {
             }
             Fault::ProceedWithout => self.proceed_without(cluster, replica)?,
             Fault::RecoverWithSilentVoters => self.recover_with_silent_voters(cluster)?,
+            Fault::LoseMachine => {
+                self.remove_faults(cluster)?;
+                self.apply_fault(cluster, Fault::PowerOff, replica)?;
+                cluster.run_for(Duration::from_millis(rand::random_range(2500..4500)))?;
+            }
             Fault::DamageRows => self.damage_rows(cluster, replica)?,
             Fault::HandOverLeadership => {
                 if let Some(node) = nodes.get_node(replica) {

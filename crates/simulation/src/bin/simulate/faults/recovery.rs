@@ -27,6 +27,7 @@ const COMPARISON_TIME: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub struct RecoveryCounts {
     pub(super) partial_recovery_count: usize,
+    pub(super) replacement_count: usize,
     forced_recovery_count: usize,
     fork_count: usize,
     dispute_count: usize,
@@ -37,8 +38,9 @@ impl fmt::Display for RecoveryCounts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} partial recoveries, {} forced recoveries, {} forks, {} disputes, {} rebuilds",
+            "{} partial recoveries, {} replacements, {} forced recoveries, {} forks, {} disputes, {} rebuilds",
             self.partial_recovery_count,
+            self.replacement_count,
             self.forced_recovery_count,
             self.fork_count,
             self.dispute_count,
