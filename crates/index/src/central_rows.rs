@@ -16,7 +16,7 @@ use tidegate_store::{Slot, TableView};
 
 use crate::read::top_hits::{Criteria, TopHits};
 use crate::slot_set::SlotSet;
-use crate::stopping::FixedWork;
+use crate::stopping::{FixedWork, StoppingRule};
 use crate::vector_index::{IndexQuery, Reranker, VectorIndex};
 
 /// Bounds the cost for a search. Calibration notices central rows that are much more common.
@@ -33,6 +33,36 @@ const MAX_DRAW_COUNT: usize = 1 << 18;
 const CHUNK_LENGTH: usize = 256;
 /// A search scans every list if it does one unit of work for this many rows.
 const ROWS_PER_WORK_UNIT: f32 = 256.0;
+
+/// An index and its rows, each of which has a position.
+pub(crate) trait SearchedRows {
+    fn count_rows(&self) -> usize;
+
+    /// Returns a number above every position.
+    fn find_position_count(&self) -> usize;
+
+    fn get_slot(&self, position: usize) -> Option<Slot>;
+
+    fn search(&self, query: &IndexQuery<'_>, rule: &mut dyn StoppingRule, hits: &mut dyn Reranker);
+}
+
+impl SearchedRows for (&dyn VectorIndex, &SlotSet) {
+    fn count_rows(&self) -> usize {
+        self.1.count_slots()
+    }
+
+    fn find_position_count(&self) -> usize {
+        self.1.find_end()
+    }
+
+    fn get_slot(&self, position: usize) -> Option<Slot> {
+        Some(Slot::from_index(position)).filter(|&slot| self.1.contains(slot))
+    }
+
+    fn search(&self, query: &IndexQuery<'_>, rule: &mut dyn StoppingRule, hits: &mut dyn Reranker) {
+        self.0.search(query, rule, hits);
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct CentralRows {
@@ -57,11 +87,10 @@ struct Center {
 }
 
 impl Center {
-    fn estimate(table: TableView<'_>, indexed_slots: &SlotSet) -> Option<Self> {
-        let (settings, end) = (table.get_collection().settings, indexed_slots.find_end());
+    fn estimate(table: TableView<'_>, index: &impl SearchedRows) -> Option<Self> {
+        let (settings, end) = (table.get_collection().settings, index.find_position_count());
         let mut rng = SmallRng::seed_from_u64(end as u64);
-        let draws = (0..MAX_DRAW_COUNT).map(|_| Slot::from_index(rng.random_range(0..end)));
-        let slots = draws.filter(|&slot| indexed_slots.contains(slot));
+        let slots = (0..MAX_DRAW_COUNT).filter_map(|_| index.get_slot(rng.random_range(0..end)));
         let slots = Vec::from_iter(slots.take(SAMPLE_LENGTH));
         let mut vectors = Vec::from_iter(table.read_vectors(&slots).flatten().map(Vec::from));
         let mut mean = vec![0.0; settings.dimension];
@@ -151,20 +180,15 @@ impl CentralRows {
         self.slots.store(Arc::new(remaining_slots));
     }
 
-    /// Estimates the mean and searches `index`, which holds `indexed_slots`, for it, if that is due.
-    pub fn refresh_rows(
-        &self,
-        index: &dyn VectorIndex,
-        table: TableView<'_>,
-        indexed_slots: &SlotSet,
-    ) {
+    /// Estimates the mean and searches `index` for it, if that is due.
+    pub fn refresh_rows(&self, index: &impl SearchedRows, table: TableView<'_>) {
         let state = &mut *self.state.lock();
         if state.remaining_change_count > 0 {
             return;
         }
-        let row_count = indexed_slots.count_slots();
+        let row_count = index.count_rows();
         let center = (row_count >= MIN_INDEXED_ROW_COUNT)
-            .then(|| Center::estimate(table, indexed_slots))
+            .then(|| Center::estimate(table, index))
             .flatten();
         let slots = center.as_ref().map_or_else(Vec::new, |center| {
             let query = IndexQuery {

@@ -2,16 +2,22 @@
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rayon::ThreadPool;
+use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_core::{CollectionId, Timestamp};
+use tidegate_store::TableView;
 use tokio::sync::watch;
 
 use crate::SHARDED_HISTORY_DURATION;
 use crate::checkpoint::rebuilds::PendingRebuilds;
 use crate::signal::Signal;
+
+/// A start waits at most this long for a collection's vectors to enter the page cache.
+const CACHING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Settings of an [`IndexEngine`](crate::IndexEngine). The defaults suit production.
 #[derive(Clone, Debug)]
@@ -100,6 +106,21 @@ impl EngineContext {
             is_paused: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         }
+    }
+
+    /// Reads the vectors of `table` into the page cache, if they fit. A scan of codes scores dozens of
+    /// scattered rows, so the searches that a filled cache has served would overload the disk.
+    pub fn cache_vectors(&self, table: TableView<'_>, thread_pool: &ThreadPool) {
+        let (regions, start_time) = (table.list_uncached_regions(), Instant::now());
+        thread_pool.install(|| {
+            regions
+                .par_iter()
+                .for_each_init(Vec::new, |buffer, region| {
+                    if start_time.elapsed() < CACHING_TIMEOUT && !self.is_stopping() {
+                        region.fill_cache(buffer);
+                    }
+                });
+        });
     }
 
     /// Returns when the index of `collection` was saved, if that was after `timestamp`. The store

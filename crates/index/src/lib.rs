@@ -44,6 +44,7 @@ mod status;
 pub mod stopping;
 mod subset_index;
 mod tail;
+mod tenant;
 mod text;
 pub mod vector_index;
 

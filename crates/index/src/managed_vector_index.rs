@@ -20,9 +20,10 @@ use crate::image::Part;
 use crate::legacy;
 use crate::partial::PartialIndexes;
 use crate::partition::PartitionIndex;
-use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex};
+use crate::pipeline::tracked_index::{DerivedIndex, TrackedIndex, Workload};
 use crate::slot_set::SlotSet;
 use crate::tail::TailSketches;
+use crate::tenant::TenantIndex;
 use crate::vector_index::{UpdateContext, VectorIndex, VectorSource};
 
 /// Every search visits every row of the tail, so rows leave it in small batches.
@@ -43,6 +44,8 @@ pub(crate) fn create_index(kind: IndexKind, settings: CollectionSettings) -> Box
 pub(crate) struct ManagedVectorIndex {
     pub kind: IndexKind,
     settings: CollectionSettings,
+    /// Present if the collection has a `tenant_attribute`. It then holds all rows.
+    pub tenants: Option<TenantIndex>,
     /// Set by a successful restore, or else on first use.
     index: OnceLock<Box<dyn VectorIndex>>,
     context: Arc<EngineContext>,
@@ -61,6 +64,8 @@ impl ManagedVectorIndex {
         Self {
             kind: collection.index_kind.unwrap_or_default(),
             settings: collection.settings,
+            tenants: (collection.has_tenants())
+                .then(|| TenantIndex::new(collection, context.options.exact_scan_bytes)),
             index: OnceLock::new(),
             context: Arc::clone(context),
             change_count: AtomicU64::new(0),
@@ -103,6 +108,29 @@ impl ManagedVectorIndex {
     pub fn get_change_count(&self) -> u64 {
         self.change_count.load(Ordering::Relaxed)
     }
+
+    /// Returns how many of the collection's `row_count` rows the stopping model describes.
+    pub fn count_modeled_rows(&self, row_count: usize) -> usize {
+        (self.tenants.as_ref()).map_or(row_count, TenantIndex::get_tree_row_count)
+    }
+
+    fn load_global_index(&self, image: &ImageReader<'_>, pool: &ThreadPool) -> io::Result<SlotSet> {
+        let (header, index) = (image.header, create_index(self.kind, self.settings));
+        let context = UpdateContext {
+            vectors: &image.table,
+            thread_pool: Some(pool),
+        };
+        let slots = match header.legacy_slot_count {
+            Some(slot_count) => legacy::load_index(&*index, image, slot_count, pool)?,
+            None => index.load(&header.index_state, image, context)?,
+        };
+        (self.central_rows).refresh_rows(&(&*index, &slots), image.table);
+        assert!(
+            self.index.set(index).is_ok(),
+            "the index was used before its load"
+        );
+        Ok(slots)
+    }
 }
 
 impl DerivedIndex for ManagedVectorIndex {
@@ -111,21 +139,14 @@ impl DerivedIndex for ManagedVectorIndex {
     }
 
     fn load(&self, image: &ImageReader<'_>, thread_pool: &ThreadPool) -> io::Result<SlotSet> {
-        let (header, index) = (image.header, create_index(self.kind, self.settings));
-        let context = UpdateContext {
-            vectors: &image.table,
-            thread_pool: Some(thread_pool),
+        let slots = match &self.tenants {
+            Some(tenants) => {
+                self.context.cache_vectors(image.table, thread_pool);
+                tenants.load_image(image, thread_pool)?
+            }
+            None => self.load_global_index(image, thread_pool)?,
         };
-        let slots = match header.legacy_slot_count {
-            Some(slot_count) => legacy::load_index(&*index, image, slot_count, thread_pool)?,
-            None => index.load(&header.index_state, image, context)?,
-        };
-        self.central_rows.refresh_rows(&*index, image.table, &slots);
-        assert!(
-            self.index.set(index).is_ok(),
-            "the index was used before its load"
-        );
-        if let Some(model) = &header.stopping_model {
+        if let Some(model) = &image.header.stopping_model {
             self.calibration.restore_model(model.clone());
         }
         Ok(slots)
@@ -134,19 +155,28 @@ impl DerivedIndex for ManagedVectorIndex {
     fn save(&self, image: &mut ImageWriter<'_>) -> io::Result<()> {
         image.header.kind = self.kind;
         image.header.stopping_model = self.calibration.get_model().as_deref().cloned();
-        image.header.index_state = self.get_index().save(image)?;
+        image.header.index_state = match &self.tenants {
+            Some(tenants) => tenants.save_image(image)?,
+            None => self.get_index().save(image)?,
+        };
         Ok(())
     }
 
     fn erase_rows(&self, part: Part) -> Option<Part> {
-        PartitionIndex::erase_rows(part)
+        match self.tenants {
+            Some(_) => TenantIndex::erase_rows(part),
+            None => PartitionIndex::erase_rows(part),
+        }
     }
 
     fn get_revision(&self) -> usize {
-        self.calibration.get_revision()
+        self.calibration.get_revision() + self.tenants.as_ref().map_or(0, TenantIndex::get_revision)
     }
 
     fn prepare_build(&self, slots: &SlotSet, table: TableView<'_>, pool: &ThreadPool) -> bool {
+        if let Some(tenants) = &self.tenants {
+            return tenants.prepare_build(slots, table, pool);
+        }
         let context = UpdateContext {
             vectors: &table,
             thread_pool: Some(pool),
@@ -155,15 +185,17 @@ impl DerivedIndex for ManagedVectorIndex {
     }
 
     fn insert(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
-        self.get_index().insert(
-            slots,
-            UpdateContext {
+        if let Some(tenants) = &self.tenants {
+            tenants.insert(slots, table, thread_pool);
+        } else {
+            let context = UpdateContext {
                 vectors: &table,
                 thread_pool,
-            },
-        );
-        self.partial_indexes.insert(slots, table);
-        self.central_rows.insert_rows(slots, table, thread_pool);
+            };
+            self.get_index().insert(slots, context);
+            self.partial_indexes.insert(slots, table);
+            self.central_rows.insert_rows(slots, table, thread_pool);
+        }
         self.context
             .inserted_row_count
             .fetch_add(slots.len() as u64, Ordering::Relaxed);
@@ -180,27 +212,34 @@ impl DerivedIndex for ManagedVectorIndex {
     }
 
     fn remove(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>) {
-        self.partial_indexes.remove(slots, table);
-        self.central_rows.remove_rows(slots);
-        self.get_index().remove(
-            slots,
-            UpdateContext {
+        if let Some(tenants) = &self.tenants {
+            tenants.remove(slots, table, thread_pool);
+        } else {
+            let context = UpdateContext {
                 vectors: &table,
                 thread_pool,
-            },
-        );
+            };
+            self.partial_indexes.remove(slots, table);
+            self.central_rows.remove_rows(slots);
+            self.get_index().remove(slots, context);
+        }
         self.change_count
             .fetch_add(slots.len() as u64, Ordering::Relaxed);
     }
 
-    fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool {
+    fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet, pool: &ThreadPool) -> bool {
+        if let Some(tenants) = &self.tenants {
+            let workload = tenants.maintain(table, pool);
+            (self.is_training).store(workload != Workload::Idle, Ordering::Relaxed);
+            return workload == Workload::Due;
+        }
         let context = UpdateContext {
             vectors: &table,
             thread_pool: None,
         };
         let is_more_due = self.get_index().maintain(context);
         self.central_rows
-            .refresh_rows(self.get_index(), table, indexed_slots);
+            .refresh_rows(&(self.get_index(), indexed_slots), table);
         let outcome = WorkClass::Maintenance.try_run(|| self.get_index().train(context));
         self.is_training
             .store(outcome != Ok(false), Ordering::Relaxed);
@@ -220,6 +259,10 @@ impl DerivedIndex for ManagedVectorIndex {
         self.index.get().map_or(0, |index| index.get_memory_bytes())
             + self.partial_indexes.get_memory_bytes()
             + self.tail_sketches.get_memory_bytes()
+            + self
+                .tenants
+                .as_ref()
+                .map_or(0, TenantIndex::get_memory_bytes)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 
+use rayon::iter::Either;
 use serde::{Deserialize, Serialize};
 use tidegate_store::Slot;
 
@@ -169,6 +170,54 @@ impl<T: Copy + From<u32> + Into<u32>> FromIterator<T> for BitSet<T> {
         let mut set = Self::with_capacity(0);
         set.extend(members);
         set
+    }
+}
+
+/// A set of slots whose size follows their number, however few of a table's slots they are.
+pub(crate) enum DistinctSlots {
+    /// In ascending order.
+    Sparse(Vec<Slot>),
+    Dense(SlotSet),
+}
+
+impl DistinctSlots {
+    pub fn count_slots(&self) -> usize {
+        match self {
+            Self::Sparse(slots) => slots.len(),
+            Self::Dense(slots) => slots.count_slots(),
+        }
+    }
+
+    #[inline]
+    pub fn contains(&self, slot: Slot) -> bool {
+        match self {
+            Self::Sparse(slots) => slots.binary_search(&slot).is_ok(),
+            Self::Dense(slots) => slots.contains(slot),
+        }
+    }
+
+    /// Iterates over the slots in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = Slot> + '_ {
+        match self {
+            Self::Sparse(slots) => Either::Left(slots.iter().copied()),
+            Self::Dense(slots) => Either::Right(slots.iter()),
+        }
+    }
+
+    /// Returns the length of a range that [`list_positions`](Self::list_positions) maps to all slots.
+    pub fn count_positions(&self) -> usize {
+        match self {
+            Self::Sparse(slots) => slots.len(),
+            Self::Dense(slots) => slots.find_end(),
+        }
+    }
+
+    /// Returns the slots at `positions`, each of which has at most one.
+    pub fn list_positions(&self, positions: Range<usize>) -> Vec<Slot> {
+        match self {
+            Self::Sparse(slots) => slots[positions].to_vec(),
+            Self::Dense(slots) => slots.list_range(positions.start as u32..positions.end as u32),
+        }
     }
 }
 

@@ -8,6 +8,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use tidegate_kernels::{AtomicLine, Candidates, prefetch};
 use tidegate_store::Slot;
@@ -16,11 +17,11 @@ use super::codes::SCAN_ALIGNMENT;
 use super::conjunction::ConjunctionFilter;
 use super::quantizer::CodeQuery;
 use super::selection::Postings;
-use crate::slot_filter::TestedBatch;
+use crate::slot_filter::{SlotFilter, TestedBatch};
 use crate::vector_index::Reranker;
 
 /// The entries in one call of the kernel.
-const CHUNK_LENGTH: usize = 256;
+pub(crate) const CHUNK_LENGTH: usize = 256;
 /// The chunks whose memory is requested ahead of the one being scanned.
 const PREFETCH_CHUNK_COUNT: usize = 2;
 /// A shorter list is scored exactly, which reads no more than one aligned group of codes.
@@ -30,12 +31,40 @@ const PENDING_RATIO: usize = 32;
 const MIN_BATCH_LENGTH: usize = 16;
 
 /// Consecutive entries of one list, from an aligned position on.
-struct Chunk<'a> {
-    lines: &'a [AtomicLine],
+pub(crate) struct Chunk<'a, S> {
+    pub lines: &'a [AtomicLine],
     /// The positions in `lines` that belong to the list.
-    positions: Range<usize>,
+    pub positions: Range<usize>,
     /// The slots of `positions`.
-    slots: &'a [Slot],
+    pub slots: &'a [S],
+}
+
+/// Holds the slot of an entry.
+pub(crate) trait SlotCell {
+    fn get_slot(&self) -> Slot;
+}
+
+impl SlotCell for Slot {
+    #[inline]
+    fn get_slot(&self) -> Slot {
+        *self
+    }
+}
+
+impl SlotCell for AtomicU32 {
+    #[inline]
+    fn get_slot(&self) -> Slot {
+        Slot(self.load(Ordering::Acquire))
+    }
+}
+
+/// The conditions that the rows of a scan must pass besides being in its lists.
+pub(crate) trait ScanFilter: SlotFilter {
+    /// Returns the estimated share of rows that pass. It is positive.
+    fn get_pass_fraction(&self) -> f32;
+
+    /// Scores `slots`, which have passed. It may drop some first.
+    fn submit(&mut self, slots: &mut Vec<Slot>, reranker: &mut dyn Reranker);
 }
 
 #[derive(Default)]
@@ -58,19 +87,31 @@ pub(super) fn scan_codes(
     filter: &mut ConjunctionFilter<'_>,
     reranker: &mut dyn Reranker,
 ) {
+    let mut uncoded_slots = Vec::new();
+    let chunks = split_lists(lists, &mut uncoded_slots);
+    prefetch_chunks(&chunks);
+    filter.submit(&mut uncoded_slots, reranker);
+    scan_chunks(&chunks, (query, k), filter, reranker);
+}
+
+/// Starts loading the chunks that [`scan_chunks`] does not prefetch.
+pub(crate) fn prefetch_chunks<S>(chunks: &[Chunk<'_, S>]) {
+    (chunks.iter().take(PREFETCH_CHUNK_COUNT)).for_each(|chunk| prefetch(chunk.lines));
+}
+
+/// Submits those rows of `chunks` that can be among the `k` nearest to `query`.
+pub(crate) fn scan_chunks(
+    chunks: &[Chunk<'_, impl SlotCell>],
+    (query, k): (CodeQuery, usize),
+    filter: &mut impl ScanFilter,
+    reranker: &mut dyn Reranker,
+) {
     SCRATCH.with_borrow_mut(|scratch| {
-        scratch.batch.slots.clear();
         scratch.best_estimates.clear();
-        let chunks = split_lists(lists, &mut scratch.batch.slots);
-        chunks
-            .iter()
-            .take(PREFETCH_CHUNK_COUNT)
-            .for_each(|chunk| prefetch(chunk.lines));
-        filter.submit(&mut scratch.batch.slots, reranker);
         let mut scan = CodeScan {
             query,
             k,
-            chunks: &chunks,
+            chunks,
             filter,
             reranker,
             scratch,
@@ -80,7 +121,7 @@ pub(super) fn scan_codes(
 }
 
 /// Divides the lists that have codes into chunks, and adds the slots of the others to `uncoded_slots`.
-fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<Slot>) -> Vec<Chunk<'a>> {
+fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<Slot>) -> Vec<Chunk<'a, Slot>> {
     let mut chunks = Vec::new();
     for list in lists {
         let mut slots = list.get_slots();
@@ -104,21 +145,21 @@ fn split_lists<'a>(lists: &[Postings<'a>], uncoded_slots: &mut Vec<Slot>) -> Vec
 }
 
 #[inline]
-fn get_slot<'a>(chunks: &[Chunk<'a>], item: u32) -> &'a Slot {
+fn get_slot_cell<'a, S>(chunks: &[Chunk<'a, S>], item: u32) -> &'a S {
     let chunk = &chunks[item as usize / CHUNK_LENGTH];
     &chunk.slots[item as usize % CHUNK_LENGTH - chunk.positions.start]
 }
 
-struct CodeScan<'a, 'b> {
+struct CodeScan<'a, S, F> {
     query: CodeQuery,
     k: usize,
-    chunks: &'a [Chunk<'a>],
-    filter: &'a mut ConjunctionFilter<'b>,
+    chunks: &'a [Chunk<'a, S>],
+    filter: &'a mut F,
     reranker: &'a mut dyn Reranker,
     scratch: &'a mut Scratch,
 }
 
-impl CodeScan<'_, '_> {
+impl<S: SlotCell, F: ScanFilter> CodeScan<'_, S, F> {
     fn run(&mut self) {
         let (chunks, k) = (self.chunks, self.k);
         let bound = self.query.compute_limit(self.reranker.get_distance_bound());
@@ -166,9 +207,9 @@ impl CodeScan<'_, '_> {
             best_estimates,
         } = &mut *self.scratch;
         let get_slots = |items: &[u32], slots: &mut Vec<Slot>| {
-            let iter_slots = || items.iter().map(|&item| get_slot(self.chunks, item));
-            iter_slots().for_each(|slot| prefetch(std::slice::from_ref(slot)));
-            slots.extend(iter_slots());
+            let iter_cells = || items.iter().map(|&item| get_slot_cell(self.chunks, item));
+            iter_cells().for_each(|cell| prefetch(std::slice::from_ref(cell)));
+            slots.extend(iter_cells().map(S::get_slot));
         };
         let tested_count = (count as f32 / self.filter.get_pass_fraction()) as usize;
         batch.take_best(pending, tested_count, self.filter, get_slots);

@@ -6,6 +6,7 @@
 
 use tidegate_store::Slot;
 
+use super::code_scan::ScanFilter;
 use super::{ColumnFilter, Selection};
 use crate::slot_filter::SlotFilter;
 use crate::slot_set::SlotSet;
@@ -18,7 +19,7 @@ const SLOTS_PER_ALLOCATION_BIT: usize = 256;
 /// A condition can exclude the rows near the query, however many others it keeps.
 const MIN_REJECTED_FRACTION: f32 = 0.1;
 /// Bounds the candidates that a scan keeps untested.
-const MIN_PASS_FRACTION: f32 = 0.01;
+pub(crate) const MIN_PASS_FRACTION: f32 = 0.01;
 
 pub(super) struct ConjunctionFilter<'a> {
     /// The conditions without a bitmap, the most selective first.
@@ -43,12 +44,6 @@ impl<'a> ConjunctionFilter<'a> {
             row_count,
             scored_count: 0,
         }
-    }
-
-    /// Returns the estimated share of rows that the columns and bitmaps pass. It is positive.
-    #[inline]
-    pub fn get_pass_fraction(&self) -> f32 {
-        self.pass_fraction.max(MIN_PASS_FRACTION)
     }
 
     /// Builds the bitmaps that pay for themselves in finding `match_count` rows that pass all
@@ -93,9 +88,15 @@ impl<'a> ConjunctionFilter<'a> {
         }
         self.scored_count += slots.len();
     }
+}
 
-    /// Scores the `slots` that no column or bitmap excludes.
-    pub fn submit(&mut self, slots: &mut Vec<Slot>, reranker: &mut dyn Reranker) {
+impl ScanFilter for ConjunctionFilter<'_> {
+    #[inline]
+    fn get_pass_fraction(&self) -> f32 {
+        self.pass_fraction.max(MIN_PASS_FRACTION)
+    }
+
+    fn submit(&mut self, slots: &mut Vec<Slot>, reranker: &mut dyn Reranker) {
         self.retain(slots);
         reranker.rerank(slots);
     }

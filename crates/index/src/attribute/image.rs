@@ -42,7 +42,8 @@ impl FilterState {
     }
 
     fn create_quantizer(&self, table: TableView<'_>) -> Option<Quantizer> {
-        Quantizer::from_state(table.get_collection().settings, self.quantizer.as_ref()?)
+        Quantizer::from_settings(table.get_collection().settings)
+            .restore_state(self.quantizer.as_ref()?)
     }
 }
 

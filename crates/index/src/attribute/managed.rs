@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -23,8 +23,6 @@ use crate::slot_set::SlotSet;
 const CHUNK_ROWS: usize = 4_096;
 /// In the position of a row that precedes the change stream and was not loaded.
 const BUILT_ROW_TIMESTAMP: Timestamp = Timestamp(1);
-/// A start waits at most this long for a collection's vectors to enter the page cache.
-const CACHING_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct ManagedAttributeIndex {
     pub index: AttributeIndex,
@@ -81,21 +79,6 @@ impl ManagedAttributeIndex {
         candidates.retain_structures(&self.index);
     }
 
-    /// Reads the vectors of `table` into the page cache, if they fit. A scan of codes scores dozens of
-    /// scattered rows, so the searches that a filled cache has served would overload the disk.
-    fn cache_vectors(&self, table: TableView<'_>, thread_pool: &ThreadPool) {
-        let (regions, start_time) = (table.list_uncached_regions(), Instant::now());
-        thread_pool.install(|| {
-            regions
-                .par_iter()
-                .for_each_init(Vec::new, |buffer, region| {
-                    if start_time.elapsed() < CACHING_TIMEOUT && !self.context.is_stopping() {
-                        region.fill_cache(buffer);
-                    }
-                });
-        });
-    }
-
     /// Loaded rows come first, by run. The others from before the change stream are inserted by slot,
     /// and later ones by commit timestamp.
     fn get_position(&self, slot: Slot, table: TableView<'_>) -> RowPosition {
@@ -132,7 +115,7 @@ impl DerivedIndex for ManagedAttributeIndex {
     fn load(&self, image: &ImageReader<'_>, thread_pool: &ThreadPool) -> io::Result<SlotSet> {
         let runs = (self.index).load_image(image, thread_pool, get_loaded_position);
         if !self.index.list_code_fields().is_empty() {
-            self.cache_vectors(image.table, thread_pool);
+            self.context.cache_vectors(image.table, thread_pool);
         }
         let runs = runs?;
         self.index.debug_assert_matches_rows(image.table);
@@ -216,7 +199,7 @@ impl DerivedIndex for ManagedAttributeIndex {
         self.review.record_removal();
     }
 
-    fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
+    fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet, _pool: &ThreadPool) -> bool {
         if self.index.is_compaction_due() || self.review.is_due(&self.index) {
             self.context.request_compaction(table.get_collection().id);
         }

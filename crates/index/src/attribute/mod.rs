@@ -7,7 +7,7 @@
 //!
 //! Fields that searches filter on also get [codes] of their rows' vectors, and a [column] of their values.
 
-mod code_scan;
+pub(crate) mod code_scan;
 mod code_updates;
 mod codes;
 mod column;
@@ -24,7 +24,7 @@ mod image_part;
 mod managed;
 #[cfg(test)]
 mod merge_limit_tests;
-mod quantizer;
+pub(crate) mod quantizer;
 mod reader;
 mod run;
 mod selection;
@@ -49,6 +49,7 @@ use self::code_updates::PinnedTable;
 use self::codes::{CodedPosting, CodedRun};
 use self::column::Column;
 pub(crate) use self::column_filter::ColumnFilter;
+pub(crate) use self::conjunction::MIN_PASS_FRACTION;
 use self::demand::FieldDemand;
 use self::dictionary::FieldDictionary;
 pub(crate) use self::managed::ManagedAttributeIndex;

@@ -16,12 +16,14 @@ use super::selection::Postings;
 use super::selector::TextSource;
 use super::{AttributeIndex, AttributeSnapshot, ManagedAttributeIndex, Selection};
 use crate::pipeline::tracked_index::TrackedIndex;
-use crate::slot_set::SlotSet;
+use crate::slot_set::{DistinctSlots, SlotSet};
 use crate::text::ManagedTextIndex;
 use crate::vector_index::Reranker;
 
 /// A scan of codes typically scores this many rows exactly for each hit.
 pub(crate) const SCORED_ROWS_PER_HIT: usize = 12;
+/// Sorting a slot costs as much as clearing and reading this many bits of a bitmap.
+const ROWS_PER_SORTED_SLOT: usize = 256;
 /// Columns are precise if they pass at most this many rows for each candidate.
 const MAX_COLUMN_SURPLUS: f32 = 1.5;
 
@@ -76,6 +78,11 @@ impl AttributeReader {
         &self.tail
     }
 
+    /// Lets `retain` drop rows of the tail that no later selection needs.
+    pub fn retain_tail(&mut self, retain: impl FnOnce(&mut Vec<Slot>)) {
+        retain(&mut self.tail);
+    }
+
     /// Returns a superset of all rows, some perhaps twice.
     pub fn list_slots(&self) -> Vec<Slot> {
         let mut slots = self.tail.clone();
@@ -96,6 +103,14 @@ impl AttributeReader {
                 .create_selector()
                 .with_text(text, tenant.map(Cow::into_owned))
                 .select(filter.get_expression(), false),
+            reader: self,
+        }
+    }
+
+    /// Like [`select`](Self::select), but every row is a candidate for a `$match` condition.
+    pub fn select_without_text(&self, filter: &Filter) -> Candidates<'_> {
+        Candidates {
+            selection: self.snapshot.select(filter),
             reader: self,
         }
     }
@@ -157,6 +172,17 @@ impl<'a> Candidates<'a> {
             slots.extend(self.reader.tail.iter().copied());
             slots
         })
+    }
+
+    /// Like [`to_slot_set`](Self::to_slot_set), at a cost that follows the number of candidates.
+    pub fn to_distinct_slots(&self) -> Option<DistinctSlots> {
+        if self.get_list_length() > self.reader.snapshot.row_count / ROWS_PER_SORTED_SLOT {
+            return self.to_slot_set().map(DistinctSlots::Dense);
+        }
+        let mut slots = self.to_list();
+        slots.sort_unstable();
+        slots.dedup();
+        Some(DistinctSlots::Sparse(slots))
     }
 
     /// Returns the candidates, some perhaps twice. There must be a bounded number of them.

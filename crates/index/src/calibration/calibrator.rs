@@ -13,13 +13,14 @@ use cpu_time::ThreadTime;
 use tidegate_core::Timestamp;
 use tidegate_store::TableView;
 
-use super::sampler::Sampler;
+use super::sampler::{Sampler, choose_tree};
 use super::trainer::{Trainer, Urgency};
 use super::{IndexCalibration, TableSize, is_calibrated_eagerly};
 use crate::collection::CollectionIndexes;
 use crate::engine_state::EngineState;
 use crate::partial::PartialIndex;
 use crate::read::{ReadTarget, ReadView};
+use crate::tenant::Structure;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Steps are spaced by their CPU time, but a fit or an exact scan must not suspend the audits for long.
@@ -50,8 +51,9 @@ impl Target {
             Self::Model(target) => target.run_step(engine),
             Self::CodeScans(indexes) => {
                 let view = open_view(engine, indexes)?;
-                let calibration = &indexes.vectors.structure.code_scans;
-                calibration.run_step(view.get_table().ok()?, &view.read_attributes()?)?;
+                let (managed, table) = (&indexes.vectors.structure, view.get_table().ok()?);
+                let reader = view.read_attributes()?;
+                (managed.code_scans).run_step(table, &reader, managed.tenants.as_ref())?;
                 find_code_scan_share(engine, indexes)
             }
         }
@@ -73,7 +75,7 @@ fn find_code_scan_share(engine: &EngineState, indexes: &CollectionIndexes) -> Op
     Some(compute_share(engine, rate))
 }
 
-/// The vector index of a collection, or one of its partial indexes.
+/// The vector index of a collection, all trees of its tenants, or one of its partial indexes.
 struct ModelTarget {
     indexes: Arc<CollectionIndexes>,
     partial: Option<Arc<PartialIndex>>,
@@ -93,9 +95,9 @@ impl ModelTarget {
         match &self.partial {
             Some(partial) => (partial.get_row_count(), partial.get_change_count()),
             None => (
-                table
-                    .get_row_count()
-                    .saturating_sub(vectors.get_backlog_row_count()),
+                vectors.structure.count_modeled_rows(
+                    (table.get_row_count()).saturating_sub(vectors.get_backlog_row_count()),
+                ),
                 vectors.structure.get_change_count(),
             ),
         }
@@ -149,13 +151,20 @@ impl ModelTarget {
         let (table, indexes) = (view.get_table().ok()?, &*self.indexes);
         let (row_count, change_count) = self.get_counts(table);
         // The misses of an index that lacks most rows say too little.
-        if row_count == 0 || self.partial.is_none() && row_count < table.get_row_count() / 2 {
+        let managed = &indexes.vectors.structure;
+        let total_count = managed.count_modeled_rows(table.get_row_count());
+        if row_count == 0 || self.partial.is_none() && row_count < total_count / 2 {
             return None;
         }
+        let tenant = match &managed.tenants {
+            Some(tenants) => Some(choose_tree(tenants)?),
+            None => None,
+        };
         let sampler = Sampler {
             table,
             indexes,
             partial: self.partial.as_deref(),
+            tree: tenant.as_deref().and_then(Structure::get_tree),
             row_count,
         };
         let calibration = self.get_calibration();

@@ -12,7 +12,9 @@ use tidegate_store::TableView;
 use super::alarm::RecallAlarm;
 use super::queries::{QueryQueue, SampledQuery};
 use crate::attribute::AttributeReader;
+use crate::read::tenant::{Conditions, find_tenant, scan_flat_index};
 use crate::read::top_hits::TopHits;
+use crate::tenant::{Codes, TenantIndex};
 use crate::vector_index::Reranker;
 
 /// The recall is reported from this many samples on, and is the mean of about the latest maximum.
@@ -71,27 +73,39 @@ impl CodeScanCalibration {
         self.queries.request_queries().then_some(rate)
     }
 
-    /// Compares the scan of one queued query with the exact scores of its matches.
-    pub(super) fn run_step(&self, table: TableView<'_>, reader: &AttributeReader) -> Option<()> {
+    /// Compares the scan of one queued query with the exact scores of its matches. With `tenants`, the codes
+    /// are those of its tenant.
+    pub(super) fn run_step(
+        &self,
+        table: TableView<'_>,
+        reader: &AttributeReader,
+        tenants: Option<&TenantIndex>,
+    ) -> Option<()> {
         let sample = self.queries.take_query()?;
-        let candidates = reader.select(sample.filter.as_ref()?);
-        candidates.measure_code_scan()?;
         let query = ExactQuery::new(table.get_collection().settings.metric, &sample.vector);
         let [mut scanned, mut expected] =
             [(); 2].map(|()| TopHits::new(sample.create_criteria(table, &query)));
-        candidates.scan_codes(
-            query.get_vector(),
-            sample.k,
-            self.get_margin_factor(),
-            &mut scanned,
-        );
-        expected.rerank(&candidates.to_list());
+        let margin_factor = self.get_margin_factor();
+        if let Some(tenants) = tenants {
+            let structure = tenants.find_structure(&find_tenant(sample.filter.as_ref(), table)?)?;
+            let Codes::Flat(flat) = &structure.codes else {
+                return None;
+            };
+            // First, so that a row which is inserted meanwhile is no miss.
+            expected.rerank(&flat.list_slots());
+            scan_flat_index(flat, margin_factor, &Conditions::default(), &mut scanned);
+        } else {
+            let candidates = reader.select(sample.filter.as_ref()?);
+            candidates.measure_code_scan()?;
+            candidates.scan_codes(query.get_vector(), sample.k, margin_factor, &mut scanned);
+            expected.rerank(&candidates.to_list());
+        }
         let expected = expected.into_neighbors();
         let distance_bound = expected.last()?.distance;
         let found_count = scanned
             .into_neighbors()
             .partition_point(|hit| hit.distance <= distance_bound);
-        let recall = found_count as f64 / expected.len() as f64;
+        let recall = found_count.min(expected.len()) as f64 / expected.len() as f64;
 
         let samples = &mut *self.samples.lock();
         samples.last_step_time = Some(Instant::now());

@@ -17,7 +17,7 @@ pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
     engine.store.pin_latest().list_tables().all(|table| {
         let is_pending = |indexes: &Arc<CollectionIndexes>| {
             let calibration = &indexes.vectors.structure.calibration;
-            let row_count = table.get_row_count();
+            let row_count = (indexes.vectors.structure).count_modeled_rows(table.get_row_count());
             indexes.has_vectors
                 && row_count >= MIN_ROW_COUNT * MAX_SIZE_RATIO
                 && !calibration.is_calibrated(row_count)
@@ -34,16 +34,16 @@ pub(crate) fn is_calibrated(engine: &EngineState) -> bool {
 pub(crate) fn is_warm(engine: &EngineState) -> bool {
     let collections = engine.pipeline.load().feed.collections.load_full();
     let is_table_warm = |table: TableView<'_>| {
-        let (indexes, row_count) = (
-            collections.get(&table.get_collection().id),
-            table.get_row_count(),
-        );
+        let indexes = collections.get(&table.get_collection().id);
         indexes
-            .filter(|indexes| indexes.has_vectors && needs_several_fits(row_count))
+            .filter(|indexes| indexes.has_vectors && needs_several_fits(table.get_row_count()))
             .is_none_or(|indexes| {
                 let index = &indexes.vectors.structure;
+                let row_count = index.count_modeled_rows(table.get_row_count());
                 let model = index.calibration.get_model();
-                !index.is_training() && model.is_some_and(|model| is_precise(&model, row_count))
+                !index.is_training()
+                    && (!needs_several_fits(row_count)
+                        || model.is_some_and(|model| is_precise(&model, row_count)))
             })
     };
     is_calibrated(engine) && engine.store.pin_latest().list_tables().all(is_table_warm)

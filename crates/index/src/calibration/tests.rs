@@ -83,6 +83,7 @@ fn run_with_sampler(topic_count: usize, run_test: impl FnOnce(Sampler<'_>, &mut 
             table,
             indexes,
             partial: None,
+            tree: None,
             row_count: ROW_COUNT,
         },
         rng,

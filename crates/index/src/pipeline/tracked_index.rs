@@ -59,7 +59,8 @@ pub(crate) trait DerivedIndex: Send + Sync {
         0
     }
 
-    /// See [`VectorIndex::prepare_build`](crate::vector_index::VectorIndex::prepare_build).
+    /// See [`VectorIndex::prepare_build`](crate::vector_index::VectorIndex::prepare_build). The call without
+    /// slots is repeated until it returns `false`.
     fn prepare_build(&self, _slots: &SlotSet, _table: TableView<'_>, _pool: &ThreadPool) -> bool {
         false
     }
@@ -78,7 +79,7 @@ pub(crate) trait DerivedIndex: Send + Sync {
     fn remove(&self, slots: &[Slot], table: TableView<'_>, thread_pool: Option<&ThreadPool>);
 
     /// Does or schedules deferred work, and returns whether to call it again.
-    fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet) -> bool;
+    fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet, pool: &ThreadPool) -> bool;
 
     /// Returns whether there is deferred work that no insertion or removal caused.
     fn is_maintenance_requested(&self) -> bool {
@@ -232,8 +233,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             self.insert(&batch, progress, step);
             self.initial_row_count
                 .store(remaining_count, Ordering::Relaxed);
-            if remaining_count == 0 {
-                prepare_build(&SlotSet::default());
+            if remaining_count == 0 && !prepare_build(&SlotSet::default()) {
                 progress.phase = Phase::Streaming;
                 self.backlog.set_floor(floor);
             }
@@ -246,7 +246,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
             || self.structure.is_training()
         {
             progress.is_maintenance_due =
-                self.structure.maintain(step.table, &progress.indexed_slots);
+                (self.structure).maintain(step.table, &progress.indexed_slots, step.thread_pool);
         }
         let is_building = !matches!(progress.phase, Phase::Streaming);
         let workload = match self.backlog.get_row_count() {

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use rustc_hash::FxHashSet;
 use tidegate_core::Result;
 use tidegate_filter::Filter;
 use tidegate_store::{Slot, TableView};
@@ -14,12 +15,12 @@ use super::ReadView;
 use super::parallel::{visit_chunks, visit_chunks_in_parallel};
 use crate::attribute::ColumnFilter;
 use crate::slot_filter::SlotFilter;
-use crate::slot_set::SlotSet;
+use crate::slot_set::DistinctSlots;
 
 /// Fewer candidates are counted on the calling thread, and are not worth a column.
 pub(super) const MIN_PARALLEL_COUNT: usize = 4_096;
-/// Fewer candidates of a scope are listed on the calling thread. The bulk threads are rate-limited and
-/// visit every slot, so a tenant's searches would queue for them and cost more as other tenants grow.
+/// Fewer candidates of a scope are listed on the calling thread. The bulk threads are rate-limited, so a
+/// tenant's searches would queue for them.
 const MIN_PARALLEL_SCOPE_COUNT: usize = 65_536;
 /// How many slots ahead the timestamps are prefetched.
 const PREFETCH_DISTANCE: usize = 32;
@@ -78,7 +79,7 @@ impl ReadView {
         if let (Some(filter), Some(reader), Some(indexes)) = (filter, &reader, self.get_indexes()) {
             let candidates = reader.select(filter);
             max_count = max_count.min(candidates.get_max_count());
-            count.candidates = candidates.to_slot_set();
+            count.candidates = candidates.to_distinct_slots();
             if max_count >= MIN_PARALLEL_COUNT {
                 let failures = reader.select_failures(filter);
                 indexes
@@ -89,20 +90,25 @@ impl ReadView {
                 count.doubtful_slots = Some((failures.create_column_filter(), tail));
             }
         }
-        let slot_count = table.get_slot_count() as usize;
+        let position_count = (count.candidates.as_ref()).map_or(
+            table.get_slot_count() as usize,
+            DistinctSlots::count_positions,
+        );
         if max_count < min_parallel_count {
-            let (slots, mut state) = (count.list_candidates(0..slot_count as u32), S::default());
+            let (slots, mut state) = (count.list_candidates(0..position_count), S::default());
             visit_chunks(slots.len(), filter, |chunk| {
                 visit(&mut state, count.select_matches(slots[chunk].to_vec()));
             })?;
             return Ok(vec![state]);
         }
-        let visit_range = |state: &mut S, slots: Range<usize>| {
-            let candidates = count.list_candidates(slots.start as u32..slots.end as u32);
-            visit(state, count.select_matches(candidates));
+        let visit_range = |state: &mut S, positions: Range<usize>| {
+            visit(
+                state,
+                count.select_matches(count.list_candidates(positions)),
+            );
         };
         Ok(visit_chunks_in_parallel(
-            slot_count,
+            position_count,
             filter,
             S::default,
             visit_range,
@@ -114,10 +120,10 @@ struct Count<'a> {
     table: TableView<'a>,
     filter: Option<&'a Filter>,
     /// A superset of the matching rows, if there is one.
-    candidates: Option<SlotSet>,
+    candidates: Option<DistinctSlots>,
     /// Columns that pass the rows that can fail the filter, and the rows that the columns may lack.
     /// All other rows match, so their attributes need not be parsed.
-    doubtful_slots: Option<(ColumnFilter<'a>, SlotSet)>,
+    doubtful_slots: Option<(ColumnFilter<'a>, FxHashSet<Slot>)>,
     /// `doubtful_slots` is ignored while `spent_nanoseconds` is less.
     budget_nanoseconds: usize,
     /// The estimated cost of the tests that rows have passed.
@@ -125,10 +131,10 @@ struct Count<'a> {
 }
 
 impl Count<'_> {
-    fn list_candidates(&self, range: Range<u32>) -> Vec<Slot> {
+    fn list_candidates(&self, positions: Range<usize>) -> Vec<Slot> {
         match &self.candidates {
-            Some(candidates) => candidates.list_range(range),
-            None => range.map(Slot).collect(),
+            Some(candidates) => candidates.list_positions(positions),
+            None => positions.map(Slot::from_index).collect(),
         }
     }
 
@@ -144,7 +150,7 @@ impl Count<'_> {
             columns.test_slots(&slots, &mut can_fail);
             let mut can_fail = can_fail.into_iter();
             let is_certain =
-                |slot: &mut Slot| can_fail.next() == Some(false) && !tail.contains(*slot);
+                |slot: &mut Slot| can_fail.next() == Some(false) && !tail.contains(slot);
             certain_slots = slots.extract_if(.., is_certain).collect();
         }
         let rows = self

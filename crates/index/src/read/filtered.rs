@@ -87,9 +87,7 @@ impl FilteredSearch<'_> {
         let slots = if self.candidates.get_max_count() <= get_max_scan_rows(hits) {
             Some(self.candidates.to_list())
         } else {
-            self.candidates
-                .to_slot_set()
-                .map(|slots| slots.iter().collect())
+            (self.candidates.to_distinct_slots()).map(|slots| slots.iter().collect())
         };
         let input = slots
             .as_deref()

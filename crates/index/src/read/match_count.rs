@@ -40,7 +40,7 @@ pub(super) fn has_more_matches(
     if yield_thread().is_err() {
         return false;
     }
-    let match_count = match candidates.to_slot_set() {
+    let match_count = match candidates.to_distinct_slots() {
         Some(slots) => iter_matches(table, filter, slots.iter())
             .take(limit + 1)
             .count(),

@@ -11,6 +11,7 @@ mod open;
 mod parallel;
 mod scan;
 pub(crate) mod search;
+pub(crate) mod tenant;
 mod text;
 pub(crate) mod top_hits;
 mod view;

@@ -71,7 +71,7 @@ impl ReadView {
         let table = self.get_table()?;
         let filter = filter.filter(|filter| !filter.is_empty());
         let candidates =
-            filter.and_then(|filter| self.read_attributes()?.select(filter).to_slot_set());
+            filter.and_then(|filter| self.read_attributes()?.select(filter).to_distinct_slots());
 
         // Walking the keys passes rows / matches rows for each match. Sorting visits every match.
         let is_sorting_cheaper = |match_count: usize| {

@@ -5,6 +5,7 @@ use tidegate_kernels::MIN_ACCURATE_SQUARED_NORM;
 use super::exact::{ScanInput, scan_exactly};
 use super::filtered::FilteredSearch;
 use super::match_count::get_max_exact_match_count;
+use super::tenant::TenantSearch;
 use super::top_hits::{TopHits, is_match};
 use crate::attribute::AttributeReader;
 use crate::calibration::model::SearchRule;
@@ -27,10 +28,15 @@ pub(crate) enum Structure<'a> {
     Partial(&'a PartialIndex, f32),
 }
 
+/// Returns whether an index cannot rank rows at `distance`. `compute_factor` converts that to its units.
+pub(crate) fn has_underflow(distance: f64, compute_factor: impl FnOnce() -> f64) -> bool {
+    let is_tiny = |value: f64| value != 0.0 && value.abs() < MIN_ACCURATE_SQUARED_NORM.into();
+    is_tiny(distance) && is_tiny(distance * compute_factor())
+}
+
 impl Structure<'_> {
     /// Returns whether the index cannot rank rows at `distance` from `vector`.
     fn has_underflow(self, indexes: &CollectionIndexes, vector: &[f32], distance: f64) -> bool {
-        let is_tiny = |value: f64| value != 0.0 && value.abs() < MIN_ACCURATE_SQUARED_NORM.into();
         let compute_factor = || match self {
             Self::Full(..) => indexes
                 .vectors
@@ -39,7 +45,7 @@ impl Structure<'_> {
                 .compute_distance_factor(vector),
             Self::Partial(index, _) => index.compute_distance_factor(vector),
         };
-        is_tiny(distance) && is_tiny(distance * compute_factor())
+        has_underflow(distance, compute_factor)
     }
 
     /// Scans the central rows, searches the structure until `rule` ends the search, and scans `tail`.
@@ -57,7 +63,7 @@ impl Structure<'_> {
         };
         let query = IndexQuery {
             vector: criteria.query.get_vector(),
-            k: criteria.k + usize::from(criteria.excluded_slot.is_some()),
+            k: hits.get_index_k(),
             allowed_slots,
             match_fraction,
         };
@@ -84,6 +90,8 @@ pub(crate) struct Planner<'a> {
     pub attributes: Option<&'a CollectionIndexes>,
     /// Present, with its rule, if the vector index covers it and the search need not be exact.
     pub vectors: Option<(&'a CollectionIndexes, SearchRule)>,
+    /// Present instead if the collection has tenants.
+    pub tenants: Option<TenantSearch<'a>>,
 }
 
 impl Planner<'_> {
@@ -101,6 +109,9 @@ impl Planner<'_> {
     }
 
     fn search_indexes(&self, hits: &mut TopHits<'_>) {
+        if self.tenants.as_ref().is_some_and(|search| search.run(hits)) {
+            return;
+        }
         let watermark = hits.criteria.table.get_timestamp();
         let filter = hits.criteria.filter;
         let tail = self.vectors.as_ref().map_or_else(Vec::new, |(indexes, _)| {

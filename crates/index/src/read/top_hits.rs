@@ -75,6 +75,20 @@ impl<'a> TopHits<'a> {
         }
     }
 
+    /// Returns the same search without its hits.
+    pub fn create_empty(&self) -> Self {
+        let mut hits = Self::new(self.criteria);
+        (hits.is_small_k, hits.rounded_query) = (self.is_small_k, self.rounded_query.clone());
+        self.external_bound
+            .inspect(|&bound| hits.set_distance_bound(bound));
+        hits
+    }
+
+    /// Returns the number of rows that an index must find.
+    pub fn get_index_k(&self) -> usize {
+        self.criteria.k + usize::from(self.criteria.excluded_slot.is_some())
+    }
+
     /// Declares that `k` rows outside this table are nearer than `distance`.
     pub fn set_distance_bound(&mut self, distance: f64) {
         self.external_bound = Some(distance);

@@ -20,13 +20,16 @@ use super::TextQuery;
 use super::fusion::{ComponentScores, resolve_shard_hits};
 use super::groups::rank_groups;
 use super::search::Planner;
+use super::tenant::{TenantSearch, find_tenant};
 use super::top_hits::{Criteria, TopHits};
 use crate::IndexSet;
 use crate::attribute::{AttributeReader, SCORED_ROWS_PER_HIT};
+use crate::calibration::model::SearchRule;
 use crate::calibration::{MAX_SAMPLED_K, MIN_SAMPLED_K, TableSize};
 use crate::collection::CollectionIndexes;
 use crate::collector::{Rank, Ranked, ScoreScale};
 use crate::grouping::Grouping;
+use crate::tenant::Codes;
 
 /// A read that touches more vector bytes than this takes over about 200 µs.
 const MAX_INTERACTIVE_READ_BYTES: usize = 3 << 20;
@@ -248,17 +251,35 @@ impl ReadView {
         if query.is_own_rows_only || !is_long_scan(table.get_slot_count() as usize) {
             return false;
         }
-        let vectors = self.create_planner(query, table).vectors;
+        let Planner {
+            vectors, tenants, ..
+        } = self.create_planner(query, table);
         let max_size = match table.is_cold() || query.k <= MAX_SAMPLED_K {
             true => MAX_ORDINARY_SEARCH_SIZE,
             false => MAX_INTERACTIVE_SEARCH_SIZE,
         };
-        let is_interactive_search = vectors.as_ref().is_some_and(|(_, rule)| {
+        let is_interactive = |rule: &SearchRule| {
             (query.k.max(MIN_SAMPLED_K) * dimension) as f32 * rule.estimate_effort() <= max_size
-        });
+        };
+        let is_interactive_search = vectors
+            .as_ref()
+            .is_some_and(|(_, rule)| is_interactive(rule));
         let Some(filter) = query.filter.filter(|filter| !filter.is_empty()) else {
             return !is_interactive_search;
         };
+        if let Some(search) = tenants.filter(|search| search.is_approximate)
+            && let Some(name) = find_tenant(Some(filter), table)
+        {
+            let structure = search.tenants.find_structure(&name);
+            return match structure.as_ref().map(|structure| &structure.codes) {
+                None => false,
+                Some(Codes::Flat(flat)) => {
+                    query.k > MAX_SAMPLED_K && is_long_scan(flat.get_row_count())
+                        || flat.get_code_bytes() > MAX_INTERACTIVE_READ_BYTES
+                }
+                Some(Codes::Tree(_)) => !search.get_rule().as_ref().is_some_and(is_interactive),
+            };
+        }
         if vectors.as_ref().is_some_and(|(indexes, _)| {
             indexes
                 .vectors
@@ -375,6 +396,7 @@ impl ReadView {
         if let Some(indexes) = self.indexes.as_ref().filter(|_| {
             self.has_index(IndexSet::VECTORS)
                 && filter.is_none()
+                && !table.get_collection().has_tenants()
                 && (!query.is_secondary || query.has_score_bound)
         }) {
             let calibration = &indexes.vectors.structure.calibration;
@@ -426,9 +448,18 @@ impl ReadView {
             self.has_index(IndexSet::VECTORS) && !query.is_exact && size != TableSize::Small;
         let calibration = &indexes.vectors.structure.calibration;
         let rule = calibration.get_rule(table.get_row_count(), size == TableSize::Medium);
+        let has_attributes = self.has_index(IndexSet::ATTRIBUTES);
+        let tenants = indexes.vectors.structure.tenants.as_ref();
+        let rule = rule.filter(|_| is_approximate && tenants.is_none());
         Planner {
-            attributes: self.has_index(IndexSet::ATTRIBUTES).then_some(indexes),
-            vectors: rule.filter(|_| is_approximate).map(|rule| (indexes, rule)),
+            attributes: has_attributes.then_some(indexes),
+            vectors: rule.map(|rule| (indexes, rule)),
+            tenants: tenants.map(|tenants| TenantSearch {
+                indexes,
+                tenants,
+                is_approximate,
+                has_attributes,
+            }),
         }
     }
 }

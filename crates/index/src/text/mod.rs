@@ -19,10 +19,9 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use tidegate_core::Timestamp;
 use tidegate_core::preemption::{Cancelled, yield_thread};
-use tidegate_core::tenant::decode_id;
+use tidegate_filter::Filter;
 use tidegate_filter::json::JsonText;
 use tidegate_filter::path::find_values;
-use tidegate_filter::{Filter, normalize_tenant};
 use tidegate_scheduler::yield_cpu;
 use tidegate_store::disk::try_background_read;
 use tidegate_store::{Collection, Row, Slot, TableView};
@@ -103,8 +102,7 @@ impl ManagedTextIndex {
     }
 
     fn get_row_tenant<'a>(&self, row: &Row<'a>) -> Option<Cow<'a, str>> {
-        let (tenant, _) = decode_id(self.tenant_attribute.as_ref().and(Some(row.id))?)?;
-        Some(normalize_tenant(tenant))
+        (self.tenant_attribute.is_some()).then(|| crate::tenant::get_row_tenant(row.id))
     }
 
     /// Like [`tokenize_row`](Self::tokenize_row), but the document also has the tenant of `row`.
@@ -344,7 +342,7 @@ impl DerivedIndex for ManagedTextIndex {
         slots.iter().for_each(|slot| _ = damaged_slots.remove(slot));
     }
 
-    fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet) -> bool {
+    fn maintain(&self, table: TableView<'_>, _indexed_slots: &SlotSet, _pool: &ThreadPool) -> bool {
         if self.index.is_compaction_due() {
             self.context.request_compaction(table.get_collection().id);
         }

@@ -15,6 +15,7 @@ mod recovery;
 mod search;
 mod tail;
 mod tenant_text;
+mod tenant_vectors;
 mod text;
 mod text_statistics;
 mod unusual_vectors;

@@ -169,7 +169,9 @@ fn scores_depend_only_on_the_tenants_rows_under_churn_and_after_a_purge_and_a_re
     fixture.engine.purge_files().unwrap();
     let fixture = Fixture::open(fixture.close());
     fixture.wait_until_indexed();
-    assert_eq!(fixture.engine.get_status().inserted_rows, 0);
+    // The vector index saves nothing of a tenant without codes.
+    let listed_row_count = model.keys().filter(|key| key.0 == "small").count() as u64;
+    assert_eq!(fixture.engine.get_status().inserted_rows, listed_row_count);
     check_searches(&[open_text_view(&fixture)], &model);
 }
 
