@@ -62,7 +62,7 @@ struct FaultsArgs {
     #[arg(long)]
     default_log_retention: bool,
     /// Start the cluster with this older binary, and upgrade one node at a time between faults
-    #[arg(long, value_name = "BINARY")]
+    #[arg(long, value_name = "BINARY", conflicts_with = "tenants")]
     upgrade_from: Option<PathBuf>,
     #[command(flatten)]
     credentials: CredentialArgs,

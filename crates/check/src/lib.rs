@@ -12,6 +12,7 @@ pub mod faults;
 pub mod history;
 mod outcome;
 pub mod rows;
+pub mod tenants;
 pub mod transport;
 pub mod wait;
 pub mod workload;

@@ -32,6 +32,7 @@ fn create_workload_options(seed: u64) -> WorkloadOptions {
         dimension: 64,
         collection_prefix: "check".into(),
         recorder: 0,
+        tenants: false,
     }
 }
 
@@ -101,6 +102,24 @@ async fn check_long_vector_faults(first_index: usize) -> Result<()> {
     .await
 }
 
+/// Runs three tenants with equal ids, half of whose requests have a scoped key.
+async fn check_tenants(mut cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> Result<()> {
+    const ADMIN_KEY: &str = "admin-key-of-the-test";
+    cluster.credentials.api_key = Some(ADMIN_KEY.into());
+    cluster.environment.extend([
+        ("TIDEGATE_ADMIN_KEY".into(), ADMIN_KEY.into()),
+        (
+            "TIDEGATE_CLUSTER_SECRET".into(),
+            "cluster-secret-of-the-test".into(),
+        ),
+    ]);
+    let workload = WorkloadOptions {
+        tenants: true,
+        ..create_workload_options(seed)
+    };
+    check_workload(cluster, workload, faults).await
+}
+
 async fn check_workload(
     cluster: ClusterOptions,
     workload: WorkloadOptions,
@@ -168,6 +187,18 @@ async fn keeps_promises_through_crashes_and_pauses() -> Result<()> {
         ],
     )
     .await
+}
+
+#[tokio::test]
+async fn isolates_tenants_through_crashes_and_pauses() -> Result<()> {
+    let faults = [Fault::Kill, Fault::Pause, Fault::FullRestart];
+    check_tenants(ClusterOptions::new(BINARY, 3), 40, &faults).await
+}
+
+#[tokio::test]
+async fn isolates_tenants_on_shards() -> Result<()> {
+    let cluster = ClusterOptions::new(BINARY, 3).with_shards(2, 1);
+    check_tenants(cluster, 41, &[Fault::Kill, Fault::Reshard]).await
 }
 
 #[tokio::test]

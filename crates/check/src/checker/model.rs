@@ -8,6 +8,7 @@ use super::report::{Promise, Report};
 use super::writes::{Outcome, Write};
 use crate::history::{ALIAS, Mutation, RowChanges, Timestamp};
 use crate::rows::{Filter, Key, Metric, Version};
+use crate::tenants::TENANTS;
 
 /// A half-open interval of timestamps.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +76,13 @@ pub(super) fn build_models(
         let name = write.first_copy.collection;
         let lower_bound = match write.outcome {
             Outcome::Committed(timestamp) => match alias.resolve(name, timestamp) {
+                Some(collection)
+                    if TENANTS.contains(&collection)
+                        && matches!(write.mutation, Mutation::Create(_)) =>
+                {
+                    committed.extend(TENANTS.map(|tenant| (timestamp, tenant, write)));
+                    continue;
+                }
                 Some(collection) => {
                     committed.push((timestamp, collection, write));
                     continue;

@@ -2,8 +2,6 @@
 
 use std::collections::HashSet;
 
-use tidegate_core::RowKey;
-
 use super::groups::check_groups;
 use super::model::RowVersion;
 use super::report::{Promise, Report};
@@ -11,9 +9,9 @@ use super::snapshot::Snapshot;
 use super::text::check_text_search;
 use crate::history::{Hit, Search, SearchTarget, Timestamp};
 use crate::rows::{
-    Key, Metric, QueryVector, format_id, generate_workload_vector, get_score_tolerance,
-    get_vector_seed,
+    Key, Metric, QueryVector, generate_workload_vector, get_score_tolerance, get_vector_seed,
 };
+use crate::tenants::hash_row_id;
 
 /// Recall is judged only on at least this many searches.
 const MIN_RECALL_SEARCHES: u64 = 1000;
@@ -307,7 +305,9 @@ fn check_own_rows(
         hits.iter()
             .filter_map(|hit| get_certain_row(hit.key))
             .filter(|row| get_vector_seed(row.vector) == get_vector_seed(own_row.vector))
-            .find(|row| !named_rows.contains(&RowKey::from_id(&format_id(row.key)).0))
+            .find(|row| {
+                !named_rows.contains(&hash_row_id(snapshot.operation.collection, row.key).0)
+            })
     };
     for row in ranking
         .search

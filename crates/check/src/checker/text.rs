@@ -6,15 +6,14 @@
 
 use std::collections::HashSet;
 
-use tidegate_core::RowKey;
-
 use super::groups::check_groups;
 use super::model::RowVersion;
 use super::report::{Promise, Report};
 use super::search::Candidates;
 use super::snapshot::Snapshot;
 use crate::history::{Hit, Search, SearchTarget};
-use crate::rows::{QueryText, format_id};
+use crate::rows::QueryText;
+use crate::tenants::hash_row_id;
 
 /// Returns whether a row with the term frequencies `left` certainly beats one with `right`.
 fn is_better(left: [usize; 2], right: [usize; 2]) -> bool {
@@ -113,7 +112,7 @@ pub(super) fn check_text_search(
         );
     }
     let is_unnamed = |hit: &Hit| {
-        let key = RowKey::from_id(&format_id(hit.key));
+        let key = hash_row_id(snapshot.operation.collection, hit.key);
         search
             .named_rows
             .as_ref()

@@ -67,7 +67,7 @@ pub struct Operation {
     pub start_us: u64,
     /// Unix time just after the response arrived or the client timed out.
     pub end_us: u64,
-    /// The number of the collection, or [`ALIAS`].
+    /// The number of the collection, [`ALIAS`], or one of [`TENANTS`](crate::tenants::TENANTS).
     pub collection: u8,
     /// The timestamp in the token that was sent: T.
     pub sent_token: Option<Timestamp>,

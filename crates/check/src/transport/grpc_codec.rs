@@ -8,9 +8,14 @@ use crate::history::{Failure, Mutation, OnLag, Query, ReadOptions, Search};
 use crate::rows::{
     Filter, Key, format_id, generate_attribute_update, generate_attributes, list_text_attributes,
 };
+use crate::tenants::{TENANT_ATTRIBUTE, get_tenant};
 
 fn format_ids(keys: &[Key]) -> Vec<String> {
     keys.iter().copied().map(format_id).collect()
+}
+
+fn format_tenant(request: &Request<'_>) -> String {
+    request.get_tenant_field().unwrap_or_default().to_owned()
 }
 
 pub(super) fn encode_request(request: &Request<'_>) -> request::Body {
@@ -43,6 +48,7 @@ pub(super) fn encode_dump(request: &Request<'_>, options: &ReadOptions) -> proto
     let token = request.token.unwrap_or_default().to_owned();
     proto::DumpRequest {
         collection: request.collection.to_owned(),
+        tenant: format_tenant(request),
         options: Some(encode_read_options(options, token)),
         max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
         ..Default::default()
@@ -64,7 +70,7 @@ fn encode_mutation(
     match mutation {
         Mutation::Create(metric) => {
             request::Body::CreateCollection(proto::CreateCollectionRequest {
-                tenant_attribute: String::new(),
+                tenant_attribute: request.tenant.map_or("", |_| TENANT_ATTRIBUTE).to_owned(),
                 collection,
                 dimension: request.dimension as u32,
                 metric: format!("{metric:?}").to_lowercase(),
@@ -117,7 +123,10 @@ fn encode_mutation(
                 changes
                     .iterate_conditions()
                     .map(|(collection, key, commit_timestamp)| proto::Condition {
-                        tenant: String::new(),
+                        tenant: collection
+                            .and_then(get_tenant)
+                            .unwrap_or_default()
+                            .to_owned(),
                         collection: collection
                             .map(|number| request.format_other_name(number))
                             .unwrap_or_default(),
@@ -125,7 +134,7 @@ fn encode_mutation(
                         commit_timestamp,
                     });
             request::Body::Write(proto::WriteRequest {
-                tenant: String::new(),
+                tenant: format_tenant(request),
                 read_watermark: None,
                 max_deleted_count: None,
                 collection,
@@ -159,6 +168,7 @@ fn encode_query(
         Query::Dump => unreachable!("a dump has its own call"),
         Query::Get(keys) => request::Body::Get(proto::GetRequest {
             collection,
+            tenant: format_tenant(request),
             ids: format_ids(keys),
             options,
             ..Default::default()
@@ -179,7 +189,7 @@ fn encode_query(
                 attribute_names,
             } = encode_search(search, request.dimension);
             request::Body::Search(proto::SearchRequest {
-                tenant: String::new(),
+                tenant: format_tenant(request),
                 collection,
                 vector,
                 k,
@@ -202,20 +212,21 @@ fn encode_query(
                 .map(|search| encode_search(search, request.dimension))
                 .collect();
             request::Body::BatchSearch(proto::BatchSearchRequest {
-                tenant: String::new(),
+                tenant: format_tenant(request),
                 collection,
                 searches,
                 options,
             })
         }
         &Query::Count(filter) => request::Body::Count(proto::CountRequest {
-            tenant: String::new(),
+            tenant: format_tenant(request),
             collection,
             filter: format_filter(filter),
             options,
         }),
         Query::Scan(page) => request::Body::Scan(proto::ScanRequest {
             collection,
+            tenant: format_tenant(request),
             filter: format_filter(page.filter),
             limit: Some(page.limit),
             cursor: page.cursor.clone().unwrap_or_default(),
@@ -279,6 +290,7 @@ fn convert_hits(hits: &[proto::Hit]) -> Value {
     let hits = hits.iter().map(|hit| {
         json!({
             "id": hit.id,
+            "tenant": hit.tenant,
             "score": hit.score,
             "commit_timestamp": hit.commit_timestamp.to_string(),
             "attributes": parse_attributes(&hit.attributes),
@@ -291,6 +303,7 @@ fn convert_rows(rows: &[proto::Row]) -> Value {
     Value::from_iter(rows.iter().map(|row| {
         json!({
             "id": row.id,
+            "tenant": row.tenant,
             "vector": row.vector,
             "commit_timestamp": row.commit_timestamp.to_string(),
             "attributes": parse_attributes(&row.attributes),

@@ -12,6 +12,7 @@ use crate::history::{Failure, Mutation, Query, ReadOptions, Search};
 use crate::rows::{
     Filter, Key, format_id, generate_attribute_update, generate_attributes, list_text_attributes,
 };
+use crate::tenants::{TENANT_ATTRIBUTE, get_tenant};
 
 pub(super) struct HttpTransport {
     url: String,
@@ -139,6 +140,9 @@ pub(super) fn encode_request(request: &Request<'_>) -> (Method, String, Value) {
         }
     };
     body["token"] = request.token.into();
+    if method == Method::POST && suffix != "/rebuild" {
+        body["tenant"] = request.get_tenant_field().into();
+    }
     let resource = match request.body {
         RequestBody::Write {
             mutation: Mutation::SetAlias(_),
@@ -166,6 +170,7 @@ fn encode_mutation(
         Mutation::Create(metric) => {
             let mut body = json!({"dimension": request.dimension, "metric": metric});
             body["text_attributes"] = list_text_attributes(false).into();
+            body["tenant_attribute"] = request.tenant.map(|_| TENANT_ATTRIBUTE).into();
             (Method::PUT, "", body)
         }
         &Mutation::SetTextAttributes(is_reversed) => (
@@ -204,6 +209,7 @@ fn encode_mutation(
                     condition["collection"] = collection
                         .map(|number| request.format_other_name(number))
                         .into();
+                    condition["tenant"] = collection.and_then(get_tenant).into();
                     remove_null_fields(&mut condition);
                     condition
                 });

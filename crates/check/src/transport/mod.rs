@@ -15,10 +15,11 @@ use anyhow::{Result, bail};
 pub use reqwest::Method;
 pub use response::{Reply, decode_answer, decode_commit, parse_timestamp};
 use serde_json::Value;
-use tidegate_client::CredentialArgs;
+use tidegate_client::{ConnectionOptions, CredentialArgs};
 
 use crate::history::{Failure, Mutation, Query, ReadOptions, RowChanges};
 use crate::rows::{Version, generate_workload_vector};
+use crate::tenants::{format_collection_name, remove_tenant};
 
 /// The timeout of requests that only observe or configure a node.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,6 +39,10 @@ pub enum Protocol {
 pub struct Request<'request> {
     /// The name of the collection.
     pub collection: &'request str,
+    /// The tenant, if the collection has tenants.
+    pub tenant: Option<&'static str>,
+    /// Leaves the field `tenant` out, because the scope of the API key implies it.
+    pub is_tenant_implied: bool,
     /// The dimension of the collection.
     pub dimension: usize,
     /// The session token.
@@ -66,7 +71,12 @@ impl Request<'_> {
     /// Returns the name of collection `number` of the same run.
     fn format_other_name(&self, number: u8) -> String {
         let (prefix, _) = self.collection.rsplit_once('-').unwrap_or_default();
-        format!("{prefix}-{number}")
+        format_collection_name(prefix, number)
+    }
+
+    /// Returns the value of the field `tenant`.
+    fn get_tenant_field(&self) -> Option<&'static str> {
+        self.tenant.filter(|_| !self.is_tenant_implied)
     }
 
     /// Returns the vector to send for `version`, which is too long in the last row of an invalid write.
@@ -89,6 +99,7 @@ fn get_index_name(is_graph: bool) -> &'static str {
 /// The connections to one node.
 pub struct Endpoint {
     url: String,
+    options: ConnectionOptions,
     http: http::HttpTransport,
     grpc: grpc::GrpcTransport,
     client: client::ClientTransport,
@@ -97,14 +108,34 @@ pub struct Endpoint {
 impl Endpoint {
     /// Prepares connections to `url`. They are opened on first use, and again after they break.
     pub fn new(url: &str, credentials: &CredentialArgs) -> Result<Self> {
-        let url = url.trim_end_matches('/').to_owned();
-        let options = credentials.load_options()?;
+        Self::from_options(
+            url.trim_end_matches('/').to_owned(),
+            credentials.load_options()?,
+        )
+    }
+
+    /// Prepares other connections to the same node, which send `api_key`.
+    pub fn with_api_key(&self, api_key: &str) -> Result<Self> {
+        let options = ConnectionOptions {
+            api_key: Some(api_key.to_owned()),
+            ..self.options.clone()
+        };
+        Self::from_options(self.url.clone(), options)
+    }
+
+    fn from_options(url: String, options: ConnectionOptions) -> Result<Self> {
         Ok(Self {
             http: http::HttpTransport::new(&url, &options)?,
             grpc: grpc::GrpcTransport::new(&url, &options)?,
-            client: client::ClientTransport::new(&url, options)?,
+            client: client::ClientTransport::new(&url, options.clone())?,
             url,
+            options,
         })
+    }
+
+    /// Returns whether the connections send an API key.
+    pub fn has_api_key(&self) -> bool {
+        self.options.api_key.is_some()
     }
 
     /// Returns the base URL.
@@ -114,6 +145,28 @@ impl Endpoint {
 
     /// Sends one request and waits at most `timeout` for its response. A dump ignores `protocol`.
     pub async fn send_request(
+        &self,
+        request: &Request<'_>,
+        protocol: Protocol,
+        timeout: Duration,
+    ) -> Result<Reply, Failure> {
+        let reply = self.exchange_messages(request, protocol, timeout).await?;
+        let (Reply::Success(body), Some(tenant)) = (&reply, request.tenant) else {
+            return Ok(reply);
+        };
+        let (mut plain_body, is_dump) = (
+            body.clone(),
+            matches!(request.body, RequestBody::Read(_, Query::Dump)),
+        );
+        match remove_tenant(&mut plain_body, tenant, is_dump) {
+            Some(()) => Ok(Reply::Success(plain_body)),
+            None => Err(Failure::Malformed(format!(
+                "a row is not of tenant {tenant}: {body}"
+            ))),
+        }
+    }
+
+    async fn exchange_messages(
         &self,
         request: &Request<'_>,
         protocol: Protocol,

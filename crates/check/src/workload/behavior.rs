@@ -48,9 +48,9 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub(super) fn new(options: WorkloadOptions) -> anyhow::Result<Self> {
+    pub(super) fn new(options: WorkloadOptions, scoped_keys: Vec<String>) -> anyhow::Result<Self> {
         Ok(Self {
-            recorder: Recorder::new(options.clone())?,
+            recorder: Recorder::new(options.clone(), scoped_keys)?,
             generator: Generator::new(&options),
             options,
             write_permits: Semaphore::new(MAX_PENDING_WRITES),
@@ -80,7 +80,9 @@ impl Step {
             sends_token: rng.random_bool(0.85),
             uses_alias: false,
         };
-        caller.uses_alias = caller.collection != VOLATILE_COLLECTION && rng.random_bool(0.1);
+        caller.uses_alias = caller.collection != VOLATILE_COLLECTION
+            && rng.random_bool(0.1)
+            && !context.options.tenants;
         Self {
             context,
             rng,
@@ -110,6 +112,7 @@ impl Step {
         } else if self
             .rng
             .random_bool((ALIAS_CHANGES_PER_SECOND / rate).min(0.05))
+            && !self.context.options.tenants
         {
             self.change_alias().await;
         } else if self.rng.random_bool(DUMPS_PER_SECOND / rate) {
@@ -240,7 +243,8 @@ impl Step {
                 self.rng.random_range(0..STABLE_COLLECTION_COUNT),
             );
             (self.caller.collection, self.caller.uses_alias) = (other, false);
-            changes.other_conditions = Some((other, self.read_conditions(&keys).await));
+            let number = context.options.get_history_number(other);
+            changes.other_conditions = Some((number, self.read_conditions(&keys).await));
             self.caller = caller;
         }
         let has_receipt = collection != VOLATILE_COLLECTION

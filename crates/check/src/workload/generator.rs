@@ -11,7 +11,7 @@ use super::WorkloadOptions;
 use crate::history::{OnLag, Query, ReadOptions, RowChanges, Search, SearchTarget};
 use crate::rows::{Filter, Key, Metric, QueryVector, RANK_COUNT, Version};
 
-/// Collection `n` below this number has the metric `Metric::ALL[n]` and is never dropped.
+/// Collection `n` below this number is never dropped.
 pub(super) const STABLE_COLLECTION_COUNT: u8 = Metric::ALL.len() as u8;
 /// The collection that is dropped and re-created.
 pub(super) const VOLATILE_COLLECTION: u8 = STABLE_COLLECTION_COUNT;
@@ -26,7 +26,7 @@ const VERSION_BITS: u32 = 40;
 
 pub(super) struct Generator {
     rows_per_collection: u64,
-    dimension: usize,
+    options: WorkloadOptions,
     next_version: AtomicU64,
     /// The version last sent for each key of each stable collection.
     latest_versions: Vec<Vec<AtomicU64>>,
@@ -43,7 +43,7 @@ impl Generator {
         let create_row = |_| (0..options.rows).map(|_| AtomicU64::new(0)).collect();
         Self {
             rows_per_collection: options.rows,
-            dimension: options.dimension,
+            options: options.clone(),
             next_version: AtomicU64::new((u64::from(options.recorder) + 1) << VERSION_BITS),
             latest_versions: collections.clone().map(create_row).collect(),
             receipt_keys: collections.map(|_| Mutex::default()).collect(),
@@ -204,8 +204,8 @@ impl Generator {
         }
         if rng.random_bool(0.1) {
             // Each range holds the score at which a threshold cuts the top 10 under one metric.
-            let dimension = self.dimension as f32;
-            let threshold = match Metric::ALL[usize::from(collection % STABLE_COLLECTION_COUNT)] {
+            let dimension = self.options.dimension as f32;
+            let threshold = match self.options.get_metric(collection) {
                 Metric::Cosine => rng.random_range(0.75..1.0),
                 Metric::Dot => rng.random_range(0.3..0.6) * dimension,
                 Metric::L2 => rng.random_range(0.15..0.55) * dimension.sqrt(),

@@ -3,7 +3,8 @@
 //! Steps start at a fixed rate whether or not earlier ones have finished, so requests overlap within
 //! a session and a stalled node does not stall the load. Three collections, one for each metric,
 //! hold contended and uncontended rows; a fourth is dropped and re-created continually. From
-//! cluster version 4, some requests name an alias that moves among the three.
+//! cluster version 4, some requests name an alias that moves among the three. With `--tenants`,
+//! the three are instead [tenants](crate::tenants) of one collection, and there is no alias.
 //!
 //! A write with an unknown outcome is either retried until it has a result, or carries a receipt
 //! row that the final read-back looks for. So nearly every write ends up with a known outcome, and
@@ -13,6 +14,7 @@ mod behavior;
 mod generator;
 mod read_back;
 mod recorder;
+mod scoped_keys;
 mod session;
 mod text;
 
@@ -31,6 +33,7 @@ use uuid::Uuid;
 
 use crate::history::{History, Mutation, RowChanges};
 use crate::rows::Metric;
+use crate::tenants::{TENANTS, format_collection_name};
 use crate::transport::Endpoint;
 use crate::wait::{PROGRESS_TIMEOUT, wait_until};
 use behavior::{Context, Step};
@@ -66,11 +69,32 @@ pub struct WorkloadOptions {
     /// Distinguishes processes that record one run together
     #[arg(long, default_value_t = 0)]
     pub recorder: u8,
+    /// Use three tenants of one collection with equal ids, and with an API key also a scoped key for each
+    #[arg(long)]
+    pub tenants: bool,
 }
 
 impl WorkloadOptions {
     fn format_collection_name(&self, collection: u8) -> String {
-        format!("{}-{collection}", self.collection_prefix)
+        format_collection_name(&self.collection_prefix, collection)
+    }
+
+    /// Returns the number in the history of the generator's `collection`.
+    fn get_history_number(&self, collection: u8) -> u8 {
+        match self.tenants && collection < STABLE_COLLECTION_COUNT {
+            true => TENANTS.start + collection,
+            false => collection,
+        }
+    }
+
+    /// Returns the metric of the generator's `collection`, unless that is re-created.
+    fn get_metric(&self, collection: u8) -> Metric {
+        let index = if self.tenants {
+            self.seed
+        } else {
+            collection.into()
+        };
+        Metric::ALL[(index % Metric::ALL.len() as u64) as usize]
     }
 }
 
@@ -84,7 +108,8 @@ impl Workload {
     /// Creates and fills the collections through `endpoints`, then starts the load.
     pub async fn start(options: WorkloadOptions, endpoints: Vec<Arc<Endpoint>>) -> Result<Self> {
         ensure!(!endpoints.is_empty(), "the workload needs at least one URL");
-        let context = Context::new(options)?;
+        let scoped_keys = scoped_keys::create_scoped_keys(&options, &endpoints[0]).await?;
+        let context = Context::new(options, scoped_keys)?;
         context.recorder.set_endpoints(endpoints).await;
         detect_version(&context).await;
         let context = Arc::new(context);
@@ -215,9 +240,9 @@ async fn load_collection(context: &Arc<Context>, collection: u8) -> Result<()> {
             ..RowChanges::default()
         })
     });
-    let mut mutations = vec![Mutation::Create(Metric::ALL[usize::from(collection)])];
-    mutations.extend(row_writes);
-    for mutation in mutations {
+    let creation = Mutation::Create(context.options.get_metric(collection));
+    let creation = (collection == 0 || !context.options.tenants).then_some(creation);
+    for mutation in Vec::from_iter(creation.into_iter().chain(row_writes)) {
         timeout(
             PROGRESS_TIMEOUT,
             step.retry_write(Uuid::now_v7(), &mutation),

@@ -29,6 +29,7 @@ pub(super) async fn read_back_rows(context: &Context) {
                 target,
                 protocol: Protocol::Grpc,
                 cancel_after: None,
+                prefers_scoped_key: false,
             };
             for collection in 0..=VOLATILE_COLLECTION {
                 read_back_collection(context, &route, collection).await;

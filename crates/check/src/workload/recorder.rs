@@ -17,6 +17,7 @@ use super::session::SessionState;
 use crate::history::{
     ALIAS, Answer, Exchange, Failure, History, Mutation, Operation, Query, ReadOptions, Timestamp,
 };
+use crate::tenants::{TENANTS, get_tenant};
 use crate::transport::{
     Endpoint, Protocol, Reply, Request, RequestBody, decode_answer, decode_commit,
 };
@@ -31,6 +32,8 @@ const WRITE_TIMEOUT_MS: u32 = 2000;
 /// A node that the workload sends requests to.
 pub(super) struct Target {
     pub endpoint: Arc<Endpoint>,
+    /// The same node through each scoped key.
+    scoped_endpoints: Vec<Endpoint>,
     pub node_id: Option<String>,
     permits: Semaphore,
 }
@@ -42,6 +45,8 @@ pub(super) struct Route {
     pub protocol: Protocol,
     /// Makes the client hang up early, which leaves the outcome of a write unknown.
     pub cancel_after: Option<Duration>,
+    /// Leaves the tenant to its scoped key, if there is one that allows the request.
+    pub prefers_scoped_key: bool,
 }
 
 /// Who sends a request, and to which collection.
@@ -54,17 +59,6 @@ pub(super) struct Caller {
     pub uses_alias: bool,
 }
 
-impl Caller {
-    /// Returns the number of the name in its requests.
-    fn get_name(self) -> u8 {
-        if self.uses_alias {
-            ALIAS
-        } else {
-            self.collection
-        }
-    }
-}
-
 /// A request that has been sent and not yet recorded.
 struct Attempt {
     start_us: u64,
@@ -75,6 +69,8 @@ struct Attempt {
 
 pub(super) struct Recorder {
     options: WorkloadOptions,
+    /// In the order of [`TENANTS`], or empty.
+    scoped_keys: Vec<String>,
     targets: RwLock<Vec<Arc<Target>>>,
     /// The cluster version of the oldest release among the nodes, from each request id on.
     versions: RwLock<Vec<(Uuid, ClusterVersion)>>,
@@ -88,11 +84,12 @@ pub(super) struct Recorder {
 }
 
 impl Recorder {
-    pub(super) fn new(options: WorkloadOptions) -> Result<Self> {
+    pub(super) fn new(options: WorkloadOptions, scoped_keys: Vec<String>) -> Result<Self> {
         Ok(Self {
             sessions: (0..options.sessions).map(|_| Mutex::default()).collect(),
             versions: RwLock::default(),
             options,
+            scoped_keys,
             targets: RwLock::default(),
             operations: Mutex::default(),
             origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?),
@@ -106,7 +103,10 @@ impl Recorder {
         let targets = endpoints.into_iter().map(|endpoint| async move {
             let status = endpoint.get_status().await.unwrap_or_default();
             let node_id = status["node_id"].as_str().map(str::to_owned);
+            let create_endpoint =
+                |key: &String| endpoint.with_api_key(key).expect("only the key differs");
             Arc::new(Target {
+                scoped_endpoints: self.scoped_keys.iter().map(create_endpoint).collect(),
                 endpoint,
                 node_id,
                 permits: Semaphore::new(MAX_REQUESTS_PER_NODE),
@@ -158,6 +158,15 @@ impl Recorder {
             target: target.clone(),
             protocol,
             cancel_after: None,
+            prefers_scoped_key: !self.scoped_keys.is_empty() && rng.random(),
+        }
+    }
+
+    /// Returns the number of the name in the requests of `caller`.
+    fn get_name(&self, caller: Caller) -> u8 {
+        match caller.uses_alias {
+            true => ALIAS,
+            false => self.options.get_history_number(caller.collection),
         }
     }
 
@@ -211,7 +220,7 @@ impl Recorder {
         if let (Ok(commit), Some(state), Mutation::Rows(changes)) =
             (&result, &mut attempt.returned, mutation)
         {
-            state.record_upsert(*commit, caller.get_name(), changes);
+            state.record_upsert(*commit, self.get_name(caller), changes);
         }
         let operation =
             self.complete_operation(caller, route, &attempt, create_exchange(result.clone()));
@@ -242,7 +251,7 @@ impl Recorder {
             Err(failure) => Err(failure.clone()),
         };
         for search in query.list_searches_mut() {
-            search.own_keys = attempt.sent.list_own_keys(caller.get_name());
+            search.own_keys = attempt.sent.list_own_keys(self.get_name(caller));
             let named_rows = attempt
                 .sent
                 .token
@@ -283,17 +292,26 @@ impl Recorder {
             false => SessionState::default(),
         };
         let token = sent.token.as_ref().map(SessionToken::encode);
+        let number = self.get_name(caller);
+        let is_allowed = match body {
+            RequestBody::Write { mutation, .. } => matches!(mutation, Mutation::Rows(changes)
+                if changes.other_conditions.as_ref().is_none_or(|&(other, _)| other == number)),
+            RequestBody::Read(..) => true,
+        };
+        let scoped_endpoint = (route.prefers_scoped_key && is_allowed && TENANTS.contains(&number))
+            .then(|| &route.target.scoped_endpoints[usize::from(number - TENANTS.start)]);
         let request = Request {
-            collection: &self.options.format_collection_name(caller.get_name()),
+            collection: &self.options.format_collection_name(number),
+            tenant: get_tenant(number),
+            is_tenant_implied: scoped_endpoint.is_some(),
             dimension: self.options.dimension,
             token: token.as_deref(),
             body,
         };
         let timeout = Duration::from_millis(timeout_ms.into()) + RESPONSE_GRACE;
         let timeout = route.cancel_after.unwrap_or(timeout);
-        let reply = route
-            .target
-            .endpoint
+        let reply = scoped_endpoint
+            .unwrap_or(&route.target.endpoint)
             .send_request(&request, route.protocol, timeout)
             .await;
         let returned = reply
@@ -320,7 +338,7 @@ impl Recorder {
                 .filter(|_| route.protocol != Protocol::Client),
             start_us: now_us,
             end_us: now_us,
-            collection: caller.get_name(),
+            collection: self.get_name(caller),
             sent_token: None,
             returned_token: None,
             unnamed_own_keys: Vec::new(),

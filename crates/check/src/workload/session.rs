@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 
-use tidegate_core::{RowKey, SessionToken};
+use tidegate_core::SessionToken;
 
 use crate::history::{RowChanges, Timestamp};
-use crate::rows::{Key, format_id};
+use crate::rows::Key;
+use crate::tenants::hash_row_id;
 
 const MAX_OWN_ROWS: usize = 16;
 
@@ -99,12 +100,11 @@ impl SessionState {
     /// Returns the keys that the token must name and does not.
     pub(super) fn list_unnamed_keys(&self) -> Vec<Key> {
         let named = Vec::from_iter(self.token.iter().flat_map(SessionToken::iter_own_rows));
-        let required = self
-            .iterate_named_upserts()
-            .flat_map(|upsert| upsert.keys.iter().copied());
-        required
-            .filter(|&key| !named.contains(&RowKey::from_id(&format_id(key))))
-            .collect()
+        let unnamed_keys = self.iterate_named_upserts().flat_map(|upsert| {
+            let is_unnamed = |&key: &Key| !named.contains(&hash_row_id(upsert.collection, key));
+            upsert.keys.iter().copied().filter(is_unnamed)
+        });
+        unnamed_keys.collect()
     }
 }
 

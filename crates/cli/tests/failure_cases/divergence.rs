@@ -371,6 +371,7 @@ async fn rebuilds_of_both_roles_keep_the_promises_under_load() -> Result<()> {
         dimension: DIMENSION,
         collection_prefix: "check".into(),
         recorder: 0,
+        tenants: false,
     };
     let workload = Workload::start(options, fixture.cluster.list_endpoints()).await?;
     let (log_node, index_node) = (0, 4);

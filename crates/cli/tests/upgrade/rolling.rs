@@ -22,6 +22,7 @@ async fn check_upgrade(cluster: ClusterOptions, seed: u64, faults: &[Fault]) -> 
         dimension: 64,
         collection_prefix: "upgrade".into(),
         recorder: 0,
+        tenants: false,
     };
     let schedule = Schedule {
         faults: faults.to_vec(),

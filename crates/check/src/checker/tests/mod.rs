@@ -4,6 +4,7 @@ mod aliases;
 mod groups;
 mod operations;
 mod promises;
+mod tenants;
 mod text;
 
 use std::time::Duration;
