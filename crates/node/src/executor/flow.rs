@@ -12,8 +12,10 @@ const COST_ENTRY_COUNT: usize = 1024;
 /// An estimate is the mean of about this many reads.
 const SMOOTHED_READ_COUNT: u32 = 32;
 const KEY_TAG_SHIFT: u32 = u64::BITS - KeyTag::BIT_COUNT;
+/// The bits between the key's tag and the index in [`ReadCosts`].
+const TENANT_MASK: u64 = (1 << KEY_TAG_SHIFT) - COST_ENTRY_COUNT as u64;
 
-/// Identifies the reads of one API key in one collection.
+/// Identifies the reads of one API key in one collection, or its searches for one tenant there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Flow(pub(super) u64);
 
@@ -22,6 +24,14 @@ impl Flow {
         let collection_hash = RowKey::from_id(collection).0;
         let low_bits = collection_hash.wrapping_add(key_hash) & (u64::MAX >> KeyTag::BIT_COUNT);
         Self(key_hash << KEY_TAG_SHIFT | low_bits)
+    }
+
+    /// Returns the flow of the searches for `tenant`, which shares its cost estimate with this one.
+    pub(crate) fn with_tenant(self, tenant: &str) -> Self {
+        if tenant.is_empty() {
+            return self;
+        }
+        Self(self.0 ^ RowKey::from_id(tenant).0 & TENANT_MASK)
     }
 
     fn get_key_tag(self) -> KeyTag {
@@ -72,6 +82,17 @@ impl ReadCosts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tenants_have_their_own_flows_but_the_estimate_and_the_total_of_their_key() {
+        let (costs, key_hash) = (ReadCosts::new(), RowKey::from_id("key").0);
+        let flow = Flow::new(key_hash, "notes");
+        let [first, second] = ["a", "b"].map(|tenant| flow.with_tenant(tenant));
+        assert!(first != second && first != flow && flow.with_tenant("") == flow);
+        costs.record_reads(first, 1, Duration::from_millis(1));
+        assert_eq!(costs.estimate_cost(second), costs.estimate_cost(first));
+        assert_eq!(costs.totals.sum_counts()[&KeyTag::new(key_hash)], 1_000_000);
+    }
 
     #[test]
     fn an_estimate_follows_the_recent_reads_of_its_flow() {

@@ -132,10 +132,15 @@ impl Executor {
         (2 * TIME_SLICE).div_duration_f32(cost).ceil() as usize
     }
 
+    /// Returns whether the reads of `flow` go straight to the workers.
+    pub(crate) fn is_costly(&self, flow: Flow) -> bool {
+        self.workers.costs.estimate_cost(flow) > MAX_LOCAL_READ_COST
+    }
+
     /// Adds `job` to the next batch of the calling thread if `flow` is cheap, or else queues it for a worker.
     pub(crate) fn push_job(&self, flow: Flow, job: Box<dyn Job>) {
         let job = QueuedJob::new(flow, job);
-        if self.workers.costs.estimate_cost(flow) > MAX_LOCAL_READ_COST {
+        if self.is_costly(flow) {
             return self.workers.push_job(job);
         }
         let create_queue = || JobQueue::new(Arc::clone(&self.workers), is_cpu_saturated);

@@ -64,13 +64,22 @@ pub(crate) fn start_searches<S: FramedSearch>(
     let find_flow = |request: &EncodedRequest| {
         let (collection, key_hash) = request.find_origin();
         let collection = String::from_utf8_lossy(collection);
-        Flow::new(key_hash.unwrap_or(account.key_hash), &collection)
+        let flow = Flow::new(key_hash.unwrap_or(account.key_hash), &collection);
+        // The cheap searches of all tenants stay one job, because the I/O thread has no fair queue.
+        match executor.is_costly(flow) {
+            true => flow.with_tenant(&String::from_utf8_lossy(request.find_tenant())),
+            false => flow,
+        }
     };
     while let Some(first) = requests.first() {
         let (flow, kind) = (find_flow(first), first.kind);
         let max_length = executor.get_max_job_length(flow).min(requests.len());
         let mut job_requests = Vec::with_capacity(max_length);
-        let is_in_flow = |request: &mut EncodedRequest| find_flow(request) == flow;
+        // A new estimate can change the flow of the first request, so that one is not tested again.
+        let mut is_first = true;
+        let is_in_flow = |request: &mut EncodedRequest| {
+            std::mem::take(&mut is_first) || find_flow(request) == flow
+        };
         job_requests.extend(requests.extract_if(.., is_in_flow).take(max_length));
         let (sender, receiver) = oneshot::channel();
         let job = SearchJob {

@@ -273,7 +273,7 @@ impl Read for Subquery {
     }
 
     fn get_flow(&self, _peer_key_hash: u64) -> Flow {
-        Flow::new(self.query.key_hash, &self.query.collection)
+        Flow::new(self.query.key_hash, &self.query.collection).with_tenant(&self.query.tenant)
     }
 
     fn get_schedule(&self) -> ReadSchedule {

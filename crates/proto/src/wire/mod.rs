@@ -64,16 +64,29 @@ impl EncodedRequest {
     /// Returns the name of the collection, and the `key_hash` of a subquery. A malformed request, which
     /// fails when it is decoded, may lack them.
     pub fn find_origin(&self) -> (&[u8], Option<u64>) {
-        let body = self.get_body();
-        let query_field = match self.kind {
-            Some(BatchKind::ShardSearch) => 3,
-            Some(BatchKind::ScoreRows) => 1,
-            _ => return (find_fields(body, [1])[0], None),
+        let Some(query) = self.find_partial_query() else {
+            return (find_fields(self.get_body(), [1])[0], None);
         };
-        let [query] = find_fields(body, [query_field]);
         let [collection, key_hash] = find_fields(query, [6, 51]);
         let key_hash = key_hash.try_into().map_or(0, u64::from_le_bytes);
         (collection, Some(key_hash))
+    }
+
+    /// Returns the field `tenant` of a search or a subquery.
+    pub fn find_tenant(&self) -> &[u8] {
+        match self.find_partial_query() {
+            Some(query) => find_fields(query, [24])[0],
+            None => find_fields(self.get_body(), [10])[0],
+        }
+    }
+
+    fn find_partial_query(&self) -> Option<&[u8]> {
+        let query_field = match self.kind? {
+            BatchKind::ShardSearch => 3,
+            BatchKind::ScoreRows => 1,
+            _ => return None,
+        };
+        Some(find_fields(self.get_body(), [query_field])[0])
     }
 }
 

@@ -135,6 +135,7 @@ fn the_origin_of_a_request_is_found_without_decoding() {
         collection: "notes".into(),
         vector: vec![1.0; 100],
         key_hash: 7,
+        tenant: "other".into(),
         ..Default::default()
     });
     let search = SearchRequest {
@@ -163,6 +164,10 @@ fn the_origin_of_a_request_is_found_without_decoding() {
     assert_eq!(
         Vec::from_iter(split.iter().map(EncodedRequest::find_origin)),
         expected.map(|(name, key_hash)| (name.as_bytes(), key_hash))
+    );
+    assert_eq!(
+        Vec::from_iter(split.iter().map(EncodedRequest::find_tenant)),
+        ["acme", "other", "other", ""].map(str::as_bytes)
     );
 }
 

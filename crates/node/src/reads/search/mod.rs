@@ -307,7 +307,8 @@ impl<R: SearchOperation> Read for ClientSearch<R> {
     }
 
     fn get_flow(&self, key_hash: u64) -> Flow {
-        Flow::new(key_hash, self.request.message.get_collection())
+        let message = &self.request.message;
+        Flow::new(key_hash, message.get_collection()).with_tenant(message.get_tenant())
     }
 
     fn get_schedule(&self) -> ReadSchedule {
