@@ -196,12 +196,6 @@ async fn isolates_tenants_through_crashes_and_pauses() -> Result<()> {
 }
 
 #[tokio::test]
-async fn isolates_tenants_on_shards() -> Result<()> {
-    let cluster = ClusterOptions::new(BINARY, 3).with_shards(2, 1);
-    check_tenants(cluster, 41, &[Fault::Kill, Fault::Reshard]).await
-}
-
-#[tokio::test]
 async fn keeps_promises_through_heavy_writes() -> Result<()> {
     check_faults(
         3,

@@ -89,3 +89,19 @@ Still unchecked in histories: that `REQUEST_EXPIRED` is given only outside the w
 | Filters and deletes by filter on values of every type | `cargo test -p tidegate-filter -p tidegate-index` |
 | A backup under writes is one snapshot; increments and interrupted backups restore the last state | `cargo test -p tidegate --test commands`. For S3, put SeaweedFS's `weed` on `PATH` and add `-- --ignored s3`. |
 | Limits, error messages, API keys and TLS | `cargo test -p tidegate-server` |
+
+## Tenants
+
+A tenant must behave like a collection of its own, so `--tenants` records each as one, and only the transport knows that they share a collection. Versions are unique across tenants, so the unchanged model
+rejects a foreign row, a foreign count and the effect of a foreign write. A model with a tenant in every key would also cover requests across tenants, and was not built.
+
+To see it fail, a proxy replaced the tenant in a fifth of one tenant's HTTP requests of one kind, in runs of 8 s on one node:
+
+| Replaced in | Requests | Result |
+|---|--:|---|
+| None | 0 | Passed |
+| `count` | 1 | 1 violation of `Snapshot` |
+| `search` | 35 | 30 violations, among them `Contract` and `Eligibility` |
+| `write` | 27 | Violations of `OwnWrite`, `Precondition` and `Snapshot` |
+
+With scoped keys, three replicas passed 11 crashes, pauses and partitions, and three replicas of two shards passed a crash, a pause and four changes of the shard map.
