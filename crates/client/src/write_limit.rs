@@ -1,8 +1,8 @@
 //! Limits the outstanding writes of a client, so that overload sheds writes instead of delaying all.
 //!
 //! There is no limit until even the fastest write of several consecutive windows is late, which a
-//! stall or an election does not cause. The limit is then what the measured commit rate completes
-//! within the target latency. It counts commands, so a bulk load of a few large ones is not limited.
+//! stall or an election does not cause. The limit is then what the highest recent commit rate
+//! completes within the target latency. It counts commands, so a bulk load of a few large ones is not limited.
 
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ const SLOW_WINDOW_COUNT: u32 = 3;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 /// The queueing that the limit aims for.
 const TARGET_DELAY: Duration = Duration::from_millis(25);
+/// The commit rate is the highest of this many windows. A stall lowers the rate of one, and a limit that
+/// followed it would lower the next.
+const RATE_WINDOW_COUNT: usize = 10;
 const MIN_LIMIT: usize = 32;
 /// Limiting ends after this long without a refusal.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
@@ -28,6 +31,8 @@ pub(crate) struct WriteLimit {
     window_start: Duration,
     window_command_count: usize,
     window_least_latency: Option<Duration>,
+    /// In commands a second, the newest first.
+    recent_rates: [f64; RATE_WINDOW_COUNT],
     slow_window_count: u32,
     /// Consecutive windows that raised the limit.
     fast_window_count: u32,
@@ -65,7 +70,8 @@ impl WriteLimit {
         if elapsed < WINDOW {
             return;
         }
-        let rate = self.window_command_count as f64 / elapsed.as_secs_f64();
+        self.recent_rates.rotate_right(1);
+        self.recent_rates[0] = self.window_command_count as f64 / elapsed.as_secs_f64();
         (self.window_start, self.window_command_count) = (now, 0);
         self.window_least_latency = None;
         let base_latency = self
@@ -81,7 +87,8 @@ impl WriteLimit {
         if elapsed > MAX_WINDOW || least_latency <= base_latency + allowed_delay {
             (self.slow_window_count, self.unqueued_window_count) = (0, 0);
             // A limit from a short slowdown can be far below the capacity, so its growth accelerates.
-            let growth = 0.1 * f64::from(1 << self.fast_window_count.min(3));
+            // A steady overload also has up to three fast windows in a row.
+            let growth = 0.1 * f64::from(1 << self.fast_window_count.saturating_sub(2).min(3));
             self.limit = (self.limit).map(|limit| (limit as f64 * (1.0 + growth)) as usize);
             self.fast_window_count = self.fast_window_count.saturating_add(1);
             return;
@@ -97,6 +104,7 @@ impl WriteLimit {
             (self.base_latency, self.limit) = (Some(least_latency), None);
             (self.slow_window_count, self.unqueued_window_count) = (0, 0);
         } else if self.limit.is_some() || self.slow_window_count >= SLOW_WINDOW_COUNT {
+            let rate = self.recent_rates.into_iter().fold(0.0, f64::max);
             let limit = rate * (base_latency + TARGET_DELAY).as_secs_f64();
             (self.limit, self.limited_at) = (Some((limit as usize).max(MIN_LIMIT)), now);
         }
@@ -161,6 +169,18 @@ mod tests {
     }
 
     #[test]
+    fn overload_of_a_log_with_batches_keeps_the_limit_steady() {
+        let outcome = simulate(150, 3_000, |now_ms| {
+            (if now_ms % 5 == 0 { 375 } else { 0 }, 8)
+        });
+        assert!(
+            outcome.on_time_count > 7_000 * 70,
+            "{}",
+            outcome.on_time_count
+        );
+    }
+
+    #[test]
     fn a_stall_refuses_nothing() {
         let is_stalled = |now_ms| (2_000..2_900).contains(&now_ms);
         let outcome = simulate(30, 0, |now_ms| {
@@ -176,6 +196,21 @@ mod tests {
             (if is_slow(now_ms) { 3 } else { 300 }, 20)
         });
         assert_eq!(outcome.refused_count, 0);
+    }
+
+    /// The capacity is three times the load, but the latency varies as it does with a zone down.
+    #[test]
+    fn recurring_high_latency_does_not_lower_the_limit_repeatedly() {
+        let outcome = simulate(30, 5_000, |now_ms| match now_ms {
+            ..2_000 => (90, 8),
+            2_000..2_700 => (6, 25),
+            _ => (90, if now_ms % 700 < 300 { 60 } else { 25 }),
+        });
+        assert!(
+            outcome.refused_count < 5_000 * 30 / 5,
+            "{}",
+            outcome.refused_count
+        );
     }
 
     #[test]

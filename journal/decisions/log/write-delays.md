@@ -37,13 +37,36 @@ The cores are those of a follower's `log`, `log-writer`, `log-apply` and `indexe
 - **Large entries keep 4 ms.** They travel in fragments, several windows count entries, and [smaller ones lost](striped-replication.md#both-batch-changes-were-wrong) on twelve machines.
 - **Lower rates keep the extension to 8 ms.** Shortening it would make callers with a cycle of 2 to 3 ms look independent, which is common on a local network.
 
-| Not built | Reason |
+| Not kept | Reason |
 |---|---|
+| Announcing commits to followers only every 6 or 7 ms, so that they apply and index as rarely as before | Built as a setting. Three alternating runs at 64 dimensions and two at 768 showed no gain. |
+| Applying entries of up to 512 KiB on the log's thread | Built as a setting, with no gain in two runs. Slow batches after each checkpoint suspended it most of the time. |
 | Timing the clients' frames to arrive just before the leader's batch closes | It gains at most the linger's 1 ms, and the VMs' jitter is larger. |
 | Sending every entry at once only to a quorum, and pairs to the others | A commit would wait for the slowest of six followers instead of the sixth of eleven. |
 | `O_DIRECT` for the log | In a C loop, a flush of 32 KiB took 150 µs of CPU instead of 218, and one of 320 KiB 181 instead of 330. That is 0.2 to 0.35 cores on twelve replicas, but a follower that lags would be served from the disk. |
 
+## Result
+
+Three alternating runs of 10 s with another seed, on 6 cores of a busy machine. **The gain of 4.3 ms would leave about 13.5 ms on twelve machines, on about 27.5 cores, so the target is probably missed.**
+
+| | Before | After |
+|---|---|---|
+| Write p50, ms | 17.0; 16.9; 17.5 | 12.8; 12.9; 12.7 |
+| Write p99, ms | 25; 51; 26 | 39; 23; 20 |
+| Search p50, ms | 4.0; 3.9; 4.2 | 4.5; 4.4; 4.4 |
+| Cores of the leader; of a follower | 0.76 to 0.78; 0.68 to 0.75 | 0.98 to 1.00; 0.83 to 0.84 |
+
 ## The client's write limit
 
-A slowdown of 0.3 s sets the limit from the rate during it, and the limit then grew by 10% every 100 ms. In one text run, a client refused 37% of its writes for a second in which the median was 21 ms.
-The growth now doubles with each consecutive fast window, up to 80%. In a simulation of 0.7 s at a tenth of the load's rate, 9,853 writes were refused later than 0.8 s after its end, and now none. A steady overload keeps over 93% of the capacity on time, as before.
+On twelve machines with a zone down, clients refused 20% of their writes for 30 s, although the log had capacity. A slow window set the limit from its own rate, which the limit then lowered further.
+It grew by only 10% every 100 ms. A simulation of four clients with random stalls showed the same. Its cells are the refused share at 2.3 times the needed capacity, and the on-time share of the capacity at twice the load.
+
+| Rule | Refused | On time under overload |
+|---|--:|--:|
+| Before | 42% | 100% |
+| The growth doubles with each consecutive fast window, up to 80%. It was committed first, and the overload test of the time had no batches. | 18% | **76%** |
+| Cuts in proportion to the least latency, or of at most 10% at first | 7% to 19% | 0% to 62% |
+| The growth doubles only from the fourth fast window | 18% | 100% |
+| **The same, and the rate is the highest of ten windows** | 8% | 100% |
+
+A client that has become limited still refuses writes during each later stall, until a second passes without one. None of these rules ran on twelve machines.
