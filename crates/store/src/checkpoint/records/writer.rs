@@ -13,7 +13,7 @@ use crate::file::{SYNC_INTERVAL_BYTES, add_path, check_disk_space, request_pages
 
 /// Adjacent extents are written together up to this size. The kernel caches a larger write in
 /// larger units, and examines the whole unit when one of its pages is overwritten.
-const MAX_WRITE_BYTES: usize = 64 << 10;
+const MAX_WRITE_BYTES: usize = 16 << 10;
 
 /// An extent with the index of its record, or without one if it is free.
 type Part = (Extent, Option<usize>);
