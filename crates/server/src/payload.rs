@@ -55,6 +55,8 @@ impl MemoryBudget {
         let semaphore = self.get_semaphore(length).clone();
         Payload {
             reservation: semaphore.acquire_many_owned(length as u32).await.ok(),
+            // Growing it would copy the bytes again.
+            joined_chunks: Vec::with_capacity(length),
             ..Payload::default()
         }
     }

@@ -31,12 +31,21 @@ static FIELDS_BY_TYPE: LazyLock<HashMap<String, Vec<FieldDescriptorProto>>> = La
 
 /// Decodes `bytes` as the message type `type_name`.
 pub(super) fn decode_message<M: Message + Default>(type_name: &str, bytes: &[u8]) -> Result<M> {
+    decode_message_with(type_name, bytes, || M::decode(bytes))
+}
+
+/// Like [`decode_message`], but `decode` decodes the `bytes`.
+pub(super) fn decode_message_with<M>(
+    type_name: &str,
+    bytes: &[u8],
+    decode: impl FnOnce() -> Result<M, DecodeError>,
+) -> Result<M> {
     let convert_error = |error| Error::invalid_argument(format!("invalid {type_name}: {error}"));
     if bytes.len() > MAX_ELEMENT_COUNT * MIN_ELEMENT_BYTES {
         let element_count = count_elements(type_name, bytes).map_err(convert_error)?;
         check_element_count(type_name, element_count)?;
     }
-    M::decode(bytes).map_err(convert_error)
+    decode().map_err(convert_error)
 }
 
 pub(super) fn check_element_count(type_name: &str, element_count: usize) -> Result<()> {

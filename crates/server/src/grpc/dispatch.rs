@@ -5,17 +5,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tidegate_core::{Error, Result};
 use tidegate_node::{BatchOutput, ResponseCharge};
-use tidegate_proto::wire::{self, BatchKind, EncodedRequest, ResponseWriter};
-use tidegate_proto::{Request, request, response};
+use tidegate_proto::wire::{self, BatchKind, EncodedRequest, ResponseWriter, ReusableMessage};
+use tidegate_proto::{Request, WriteRequest, request, response};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::cancellation::RunningReads;
-use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message};
+use super::decode::{MAX_ELEMENT_COUNT, check_element_count, decode_message, decode_message_with};
 use super::pending::{Completion, PendingRequests};
 use crate::endpoint::OperationKind;
 use crate::payload::{BULK_PAYLOAD_BYTES, LARGE_PAYLOAD_BYTES, Payload, create_size_error};
@@ -218,12 +217,13 @@ impl StartedGroup {
         request: EncodedRequest,
         max_bytes: usize,
     ) -> Completion {
-        let body = match decode_request(request.message, max_bytes) {
+        let id = request.id;
+        let body = match decode_request(request, max_bytes) {
             Ok(Request {
                 body: Some(request::Body::CancelReads(cancellation)),
                 ..
             }) => self.reads.cancel_reads(&cancellation.ids),
-            Ok(Request { id, body }) => {
+            Ok(Request { body, .. }) => {
                 let is_read = body.as_ref().is_some_and(request::Body::is_read);
                 let response = pin!(self.service.execute(&caller, body));
                 match is_read {
@@ -233,7 +233,7 @@ impl StartedGroup {
             }
             Err(error) => response::Body::Error(error.into()),
         };
-        self.encode_response(request.id, body).await
+        self.encode_response(id, body).await
     }
 
     async fn encode_response(self: Arc<Self>, id: u64, body: response::Body) -> Completion {
@@ -272,11 +272,21 @@ impl StartedGroup {
     }
 }
 
-fn decode_request(message: Bytes, max_bytes: usize) -> Result<Request> {
+fn decode_request(request: EncodedRequest, max_bytes: usize) -> Result<Request> {
+    let message = &request.message;
     if message.len() > max_bytes {
         return Err(create_size_error(message.len(), max_bytes));
     }
-    decode_message("Request", &message)
+    if request.kind != Some(BatchKind::Write) {
+        return decode_message("Request", message);
+    }
+    // This copies each vector at once, whereas prost decodes one component at a time.
+    decode_message_with("Request", message, || {
+        let mut write = WriteRequest::default();
+        write.decode_in_place(request.get_body())?;
+        let (id, body) = (request.id, Some(request::Body::Write(write)));
+        Ok(Request { id, body })
+    })
 }
 
 #[cfg(test)]
