@@ -202,19 +202,7 @@ async fn plan_recovery(
     replicas: &BTreeSet<ReplicaId>,
 ) -> Result<RecoveryPlan> {
     let (nodes, details) = describe_members(context).await?;
-    // A leader without a quorum still sends heartbeats, so only its own answer shows that state.
-    let lacks_quorum = |leader| {
-        nodes
-            .iter()
-            .any(|node| node.member.replica == leader && node.leader.is_none())
-    };
-    let mut leaders = nodes.iter().filter_map(|node| node.leader);
-    if let Some(leader) = leaders.find(|&leader| !lacks_quorum(leader)) {
-        let leader = format_node_id(leader);
-        return Err(make_precondition_error(format!(
-            "the cluster has a leader, {leader}, and needs no recovery"
-        )));
-    }
+    check_no_leader(&nodes)?;
     check_single_branch(&nodes, &details)?;
     let Some(newest) = nodes.iter().max_by_key(|node| rank_description(node)) else {
         return Err(Error::unavailable("no member answers"));
@@ -284,6 +272,24 @@ async fn plan_recovery(
     Ok(plan)
 }
 
+/// Fails if one of `nodes` names a leader that has a quorum.
+pub(crate) fn check_no_leader(nodes: &[NodeDescription]) -> Result<()> {
+    // A leader without a quorum still sends heartbeats, so only its own answer shows that state.
+    let lacks_quorum = |leader| {
+        nodes
+            .iter()
+            .any(|node| node.member.replica == leader && node.leader.is_none())
+    };
+    let mut leaders = nodes.iter().filter_map(|node| node.leader);
+    if let Some(leader) = leaders.find(|&leader| !lacks_quorum(leader)) {
+        let leader = format_node_id(leader);
+        return Err(make_precondition_error(format!(
+            "the cluster has a leader, {leader}, and needs no recovery"
+        )));
+    }
+    Ok(())
+}
+
 /// Names the voters, from before or after a change, that have no quorum without `missing`.
 fn make_quorum_error(membership: &StoredMembership, missing: &BTreeSet<ReplicaId>) -> Error {
     let voter_sets = membership.membership().get_joint_config().iter();
@@ -297,7 +303,7 @@ fn make_quorum_error(membership: &StoredMembership, missing: &BTreeSet<ReplicaId
     // Every quorum overlaps the other half, which therefore has every committed entry.
     let remedy = match 2 * missing_count == voters.len() {
         true => "an empty node with the number and URL of a lost one",
-        false => "restore a backup",
+        false => "continue with this minority by setting accept_data_loss",
     };
     make_precondition_error(format!(
         "{missing_count} of the voters [{}] do not answer, so the rest are not a quorum; start more \
@@ -408,7 +414,10 @@ fn choose_epoch(highest_epoch: u32, unix_seconds: u32) -> Result<u32> {
 }
 
 /// Fails if `nodes` would be on different branches even with the term of a new epoch.
-fn check_single_branch(nodes: &[NodeDescription], details: &[NodeDetails]) -> Result<()> {
+pub(crate) fn check_single_branch(
+    nodes: &[NodeDescription],
+    details: &[NodeDetails],
+) -> Result<()> {
     let (mut branches, mut epochs) = (Vec::new(), Vec::new());
     for (node, details) in nodes.iter().zip(details) {
         let mut branch = Branch::from_description(node, details);
@@ -425,7 +434,7 @@ fn check_single_branch(nodes: &[NodeDescription], details: &[NodeDetails]) -> Re
 
 /// Returns the descriptions of the members that answer, this node included. They are those of this
 /// node's log and of the newest one. Fails if the holder of the newest log is not among them.
-async fn describe_members(
+pub(crate) async fn describe_members(
     context: &Arc<Context>,
 ) -> Result<(Vec<NodeDescription>, Vec<NodeDetails>)> {
     if let Some(cause @ (RecoveryCause::AwaitingFounding | RecoveryCause::NotMember)) =
@@ -536,7 +545,7 @@ fn get_consensus(context: &Context) -> Result<Arc<Consensus>> {
         .ok_or_else(|| Error::unavailable("the node is starting"))
 }
 
-async fn wait_until_writable(context: &Context) -> Result<()> {
+pub(crate) async fn wait_until_writable(context: &Context) -> Result<()> {
     let confirmed = context
         .freshness
         .confirm(Instant::now() + COMMAND_TIMEOUT)

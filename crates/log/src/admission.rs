@@ -349,6 +349,7 @@ impl RejoinCoordinator<'_> {
             && voters.len() > rule.required_disk_count
             && !has_other_source
             && waiver_epoch == 0
+            && (self.context.minority).is_log_current(self.consensus.wal.get_last_log_id())
             && self.context.required_version.get() >= ClusterVersion::V5
             && self.context.identity.get_cluster_id().is_some()
             && self.is_listed()

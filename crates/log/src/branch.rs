@@ -10,8 +10,9 @@
 //! exchange only descriptions and confirmations. The participants of a forced recovery are exempt
 //! while they receive its log, and the recovery is refused if they have committed different branches.
 //!
-//! Each recovery takes a quorum, so the nodes that it leaves behind are a minority, and the others
-//! never help them to a leader. Old disks can make them look like a majority, so a count of disks
+//! Unless it is that of a [minority](crate::minority), a recovery takes a quorum, so the nodes that it
+//! leaves behind are a minority, and the others never help them to a leader.
+//! Old disks can make them look like a majority, so a count of disks
 //! decides nothing. A node with an old disk needs every voter's report, and does not accept that of
 //! the other branch. A node stops as diverged once a quorum confirms a leader of another branch. It
 //! has acknowledged nothing on the serving branch, so its empty report hides no promise.
@@ -47,13 +48,14 @@ impl Branch {
     pub(crate) fn get_local(context: &Context) -> Self {
         let committed_epoch = context.identity.get_applied_epoch();
         let mut branch = Self::from_epoch(committed_epoch);
+        let mut recovery_epoch = context.minority.get_epoch();
         if let Some(consensus) = &*context.consensus.load() {
-            let waiver_epoch = consensus.rejoin.lock().get_waiver_epoch();
+            recovery_epoch = recovery_epoch.max(consensus.rejoin.lock().get_waiver_epoch());
             let term = consensus.wal.get_vote().map_or(0, |v| v.leader_id.term);
-            branch.is_participant = waiver_epoch > committed_epoch;
-            branch.term_epoch =
-                get_epoch(term.max(consensus.wal.get_fence_term())).max(waiver_epoch);
+            branch.term_epoch = get_epoch(term.max(consensus.wal.get_fence_term()));
         }
+        branch.is_participant = recovery_epoch > committed_epoch;
+        branch.term_epoch = branch.term_epoch.max(recovery_epoch);
         branch.log_epochs = (branch.term_epoch > 0).then(|| list_log_epochs(context));
         branch
     }

@@ -383,6 +383,9 @@ pub(crate) fn check_vote(
     request: &VoteRequest,
 ) -> Result<Option<VoteResponse>, RequestError> {
     check_log_not_forked(context)?;
+    if !context.minority.is_log_current(request.last_log_id) {
+        return Err(RequestError::Recovering);
+    }
     let last_log = request.last_log_id.map(to_position);
     match rejoin
         .lock()

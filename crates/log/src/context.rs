@@ -30,6 +30,7 @@ use crate::identity::Identity;
 use crate::intervals::Intervals;
 use crate::markers::Marker;
 use crate::member_history::MemberHistory;
+use crate::minority::MinorityState;
 use crate::pacer::Pacer;
 use crate::preconditions::{DeletionHistory, UnappliedBatches};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
@@ -73,6 +74,7 @@ pub(crate) struct Context {
     pub(crate) has_quota_error: AtomicBool,
     /// Is set before [`RecoveryCause::LogForked`], which waits for the disk.
     pub(crate) is_log_forked: AtomicBool,
+    pub(crate) minority: MinorityState,
     pub(crate) intervals: Intervals,
     pub(crate) gossip: Gossip,
     pub(crate) absences: Absences,
@@ -150,6 +152,7 @@ impl Context {
                 .into(),
             has_quota_error: AtomicBool::new(false),
             is_log_forked: is_log_forked.into(),
+            minority: MinorityState::read_file(&config.directory)?,
             intervals: Intervals::default(),
             freshness: Freshness::default(),
             checksums: Checksums::default(),

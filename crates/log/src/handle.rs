@@ -311,6 +311,11 @@ impl ReplicatedLog {
             .map_err(|_| create_serving_error(RecoveryCause::LogForked.to_string()))
     }
 
+    /// Like [`Self::check_serving`], but passes on a node whose log has forked.
+    pub fn check_not_divergent(&self) -> Result<()> {
+        self.context.checksums.check_not_divergent()
+    }
+
     /// Returns the interval of the applied rows. Call it after reading them.
     pub fn get_interval(&self) -> LogInterval {
         self.context.intervals.get_current()

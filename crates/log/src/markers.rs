@@ -9,6 +9,7 @@
 //! | `member-history` | Removed seeds are not awaited. Without this file, damage to the others is treated as on a sole voter. |
 //! | `recovery-epoch` | That epoch may replace the node's uncommitted entries. |
 //! | `recovered-logs` | A returning member may drop the entries that were replaced before a forced recovery. |
+//! | `minority-recovery` | The node refuses, and stops, the members without which a minority has continued. |
 //! | `unknown-removals` | Once admitted, a node with peers counts a seed as removed unless a member or an empty node answers there. |
 //! | `diverged` | The node has writes that its cluster lacks. It neither votes nor serves, and reports an empty log. |
 
@@ -49,6 +50,8 @@ pub(crate) enum Marker {
     RecoveryEpoch,
     /// See [`crate::history::RecoveredLog`].
     RecoveredLogs,
+    /// See [`crate::minority`].
+    MinorityRecovery,
 }
 
 impl Marker {
@@ -63,6 +66,7 @@ impl Marker {
             Self::UnknownRemovals => "unknown-removals",
             Self::RecoveryEpoch => "recovery-epoch",
             Self::RecoveredLogs => "recovered-logs",
+            Self::MinorityRecovery => "minority-recovery",
         }
     }
 

@@ -215,6 +215,7 @@ async fn run_consensus(
     if let Err(error) = fork_marker::create_spare_file(&context.config.directory) {
         tracing::warn!(%error, "cannot reserve an inode for the marker of a fork");
     }
+    crate::minority::prepare_log(context, &wal).await?;
     // A log that has reopened unchanged has every vote and entry that the node acknowledged.
     let previous = previous.filter(|previous| previous.log_state == get_log_state(&wal));
     let rejoin = previous.as_ref().map(|previous| previous.rejoin.clone());
@@ -251,6 +252,7 @@ async fn run_consensus(
             member_history::maintain_member_history(context),
             record_exchange::confirm_peer_records(context, &consensus),
             branch::compare_branches(context, &consensus),
+            crate::minority::announce_recovery(context, &consensus.wal),
             catch_up::run_catch_up(context, &consensus),
             retention::run_retention(context, &consensus),
             health::monitor_disk(context, &consensus),

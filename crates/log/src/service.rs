@@ -20,7 +20,7 @@ use crate::record_exchange::report_record;
 use crate::repeats::report_outcomes;
 use crate::transfer::DifferenceRequest;
 use crate::transport::{Confirmation, Request, RequestError, Response};
-use crate::{catch_up, health, membership, replication, standby, transfer};
+use crate::{catch_up, health, membership, minority, replication, standby, transfer};
 
 /// What a response passes on, which decides whether this node may send it.
 #[derive(Clone, Copy)]
@@ -168,6 +168,9 @@ pub(crate) async fn handle_request(
         }
         Request::FetchRecoveredLog { epoch } => {
             Response::RecoveredLog(crate::history::find_recovered_log(context, epoch))
+        }
+        Request::Minority(request) => {
+            Box::pin(minority::handle_request(context, &consensus, request)).await?
         }
         Request::Waive(waiver) => {
             tracing::warn!(?waiver, "an operator proceeds without some members");

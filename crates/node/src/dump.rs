@@ -68,13 +68,18 @@ enum Phase {
 pub struct DumpSource {
     log: ReplicatedLog,
     refuses_disputed: bool,
+    /// Whether the rows may be from a history that the cluster has abandoned.
+    allows_fork: bool,
     /// The watermark and the collections of the dump, unless it allows disputed rows.
     checked_rows: Option<(Watermark, Arc<[CollectionId]>)>,
 }
 
 impl DumpSource {
     fn check_serving(&self) -> Result<()> {
-        self.log.check_serving()?;
+        match self.allows_fork {
+            true => self.log.check_not_divergent()?,
+            false => self.log.check_serving()?,
+        }
         if self.refuses_disputed && self.log.get_checksum_state() == ChecksumState::Disputed {
             return Err(Error::unavailable(
                 "the node's checksum state is disputed, so its rows may be wrong; end the dispute, or \
@@ -177,15 +182,19 @@ impl LogNode {
                 Error::overloaded(message, RETRY_AFTER_MS)
             })?;
         let forward = |_: Duration| async { Err(Error::unavailable("a dump is never forwarded")) };
-        let _: GateOutcome<_, ()> = self
-            .reader
-            .gate
-            .admit(&requirements, ReadTarget::Catalog, forward)
-            .await?;
+        if !request.allow_stale {
+            let gate = &self.reader.gate;
+            let _: GateOutcome<_, ()> = gate
+                .admit(&requirements, ReadTarget::Catalog, forward)
+                .await?;
+        } else if requirements.token.is_some() {
+            return Err(Error::invalid_argument("allow_stale takes no token"));
+        }
 
         let mut source = DumpSource {
             log: self.replica.log.clone(),
             refuses_disputed: request.refuse_disputed,
+            allows_fork: request.allow_stale && request.allow_disputed,
             checked_rows: None,
         };
         source.check_serving()?;

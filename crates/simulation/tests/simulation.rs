@@ -124,6 +124,11 @@ fn a_returning_follower_pulls_from_its_zone() {
 }
 
 #[test]
+fn only_one_group_serves_after_the_recovery_of_a_minority() {
+    assert_scenario_passes("lost-majority", 6);
+}
+
+#[test]
 fn the_seed_determines_the_history() {
     let [first, second, other] = [7, 7, 8].map(|seed| {
         let (has_passed, output) =

@@ -23,6 +23,7 @@ use tower::ServiceExt;
 use crate::cluster::{Cluster, create_strong_read_options};
 use crate::dump_message::{DumpCodec, DumpMessage, DumpValidator};
 use crate::progress::report_progress;
+use crate::stale::{rank_nodes, suggest_stale_dump};
 
 const DUMP_PATH: &str = "/tidegate.v1.Tidegate/Dump";
 /// A node without a leader holds a strong read until its timeout.
@@ -100,9 +101,21 @@ pub(crate) struct Dump<'a> {
 
 impl<'a> Dump<'a> {
     /// Starts a dump that covers every acknowledged write, from the first node at `urls` that can serve it.
+    /// With `request.allow_stale`, it starts one from the node with the newest rows instead.
     pub fn open(cluster: &'a Cluster, urls: &[String], request: &DumpRequest) -> Result<Self> {
         let start = |url| start_stream(cluster, url, request.clone());
-        let (header, stream) = cluster.run_until_interrupt(call_with_hedging(urls, start))??;
+        let (header, stream) = match request.allow_stale {
+            true => {
+                // A stopped node has later rows than the survivors, so only the operator selects it.
+                let includes_members = !request.allow_disputed;
+                let urls = rank_nodes(cluster, urls, includes_members);
+                let urls = cluster.run_until_interrupt(urls)?;
+                cluster.run_until_interrupt(call_with_hedging(&urls, MESSAGE_TIMEOUT, start))??
+            }
+            false => cluster
+                .run_until_interrupt(call_with_hedging(urls, HEDGE_DELAY, start))?
+                .map_err(suggest_stale_dump)?,
+        };
         Ok(Self {
             validator: DumpValidator::new(&header),
             header,
@@ -123,9 +136,10 @@ impl<'a> Dump<'a> {
     }
 }
 
-/// Calls `urls` in order, each after a failure or [`HEDGE_DELAY`], and returns the first response.
+/// Calls `urls` in order, each after a failure or `hedge_delay`, and returns the first response.
 async fn call_with_hedging<'a, T, F: Future<Output = tidegate_core::Result<T>>>(
     urls: &'a [String],
+    hedge_delay: Duration,
     call: impl Fn(&'a str) -> F,
 ) -> Result<T> {
     let mut urls = urls.iter();
@@ -136,7 +150,7 @@ async fn call_with_hedging<'a, T, F: Future<Output = tidegate_core::Result<T>>>(
             urls.next()
                 .map(|url| call(url).map(move |result| (url, result))),
         );
-        match tokio::time::timeout(HEDGE_DELAY, attempts.next()).await {
+        match tokio::time::timeout(hedge_delay, attempts.next()).await {
             Ok(Some((url, Err(error)))) if error.code.is_retryable() => {
                 failures.push(format!("{url}: {error}"));
             }
@@ -211,7 +225,11 @@ mod tests {
             }
             Ok(url.to_owned())
         };
-        timeout(100 * HEDGE_DELAY, call_with_hedging(&urls, call)).await?
+        timeout(
+            100 * HEDGE_DELAY,
+            call_with_hedging(&urls, HEDGE_DELAY, call),
+        )
+        .await?
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@ use crate::cluster::ClusterArgs;
 use crate::dump::{Dump, copy_messages};
 use crate::formats::{Format, create_sink};
 use crate::output::Output;
+use crate::stale::describe_staleness;
 use crate::stream::get_output_name;
 use crate::tenants::Target;
 
@@ -35,11 +36,15 @@ pub struct ExportArgs {
     /// Export the node's rows even if they differ from another replica's, and so may be wrong
     #[arg(long)]
     allow_disputed: bool,
+    /// Export the newest rows that a running node has, even without a quorum; acknowledged writes may be missing
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
-/// Writes the rows of one collection, at one watermark that covers every acknowledged write.
+/// Writes the rows of one collection, at one watermark that covers every acknowledged write, unless
+/// `--allow-stale` is set.
 pub fn run_export(args: ExportArgs) -> Result<()> {
     let start = Instant::now();
     validate_collection_name(&args.collection)?;
@@ -51,6 +56,7 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
         allow_disputed: args.allow_disputed,
         tenant: args.tenant.clone().unwrap_or_default(),
         max_cluster_version: ClusterVersion::CURRENT.to_number(),
+        allow_stale: args.allow_stale,
         ..DumpRequest::default()
     };
     let mut dump = Dump::open(&cluster, &cluster.urls, &request)?;
@@ -86,5 +92,8 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
         paths.join(" and "),
         start.elapsed()
     ));
+    if args.allow_stale {
+        reporter.print_summary(format_args!("{}", describe_staleness(&dump.header)));
+    }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod local;
 mod plan;
+mod proceed;
 mod readiness;
 mod seeds;
 mod up;
@@ -17,8 +18,7 @@ use tokio::time::Instant;
 
 pub use self::local::LocalCluster;
 pub use self::plan::{NodePlanner, NodeSpec};
-use crate::admin_client::{AdminClient, NodeArgs, Unreachable, is_loading};
-use crate::member::normalize_node_id;
+use crate::admin_client::{AdminClient, Unreachable, is_loading};
 
 /// How long `cluster init` waits for the nodes to start.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,8 +30,8 @@ pub enum ClusterCommand {
     Up(up::UpArgs),
     /// Found a cluster of running nodes that were started with --seeds
     Init(InitArgs),
-    /// Recover from a majority outage without the members that are still missing
-    ProceedWithout(ProceedArgs),
+    /// Recover from a majority outage without the members that are still missing, even if they are most
+    ProceedWithout(proceed::ProceedArgs),
 }
 
 #[derive(Args)]
@@ -43,18 +43,6 @@ pub struct InitArgs {
     credentials: CredentialArgs,
 }
 
-#[derive(Args)]
-pub struct ProceedArgs {
-    /// Exactly the members that `tidegate status` reports as missing, or one of a majority that has lost its logs
-    #[arg(required = true, value_parser = normalize_node_id, value_delimiter = ',')]
-    node_ids: Vec<String>,
-    /// Confirm that writes which only those members hold may be lost
-    #[arg(long)]
-    accept_data_loss: bool,
-    #[command(flatten)]
-    node: NodeArgs,
-}
-
 pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
     match command {
         ClusterCommand::Up(args) => up::run(args).await,
@@ -63,7 +51,7 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
             println!("the cluster of {} replicas accepts writes", args.url.len());
             Ok(())
         }
-        ClusterCommand::ProceedWithout(args) => proceed_without_members(args).await,
+        ClusterCommand::ProceedWithout(args) => proceed::run(args).await,
     }
 }
 
@@ -88,21 +76,5 @@ async fn found_cluster(urls: &[String], credentials: &CredentialArgs) -> anyhow:
         .call(Method::POST, "/v1/cluster/init", json!({"urls": urls}))
         .await
         .context("cannot found the cluster")?;
-    Ok(())
-}
-
-async fn proceed_without_members(args: ProceedArgs) -> anyhow::Result<()> {
-    let names = args.node_ids.join(", ");
-    ensure!(
-        args.accept_data_loss,
-        "if any running member lost or rolled back its disk, writes that only {names} still hold \
-         will be lost; start {names} if possible, or else repeat with --accept-data-loss"
-    );
-    let body = json!({"node_ids": args.node_ids});
-    let client = args.node.select_node().await?;
-    let response = client
-        .call(Method::POST, "/v1/cluster/proceed-without", body)
-        .await?;
-    println!("started epoch {} without {names}", response["epoch"]);
     Ok(())
 }

@@ -113,7 +113,10 @@ fn bad_settings_are_named() {
         ("serve --config absent.toml", "absent.toml"),
         ("cluster up --data-dir d --replicas 0", "--replicas"),
         ("cluster up --data-dir d --base-port 65535", "--base-port"),
-        ("cluster proceed-without r2", "--accept-data-loss"),
+        (
+            "cluster proceed-without r2 --url http://127.0.0.1:0",
+            "--accept-data-loss",
+        ),
         ("member remove 2", "node id"),
         ("status --url localhost:1", "http://"),
     ] {

@@ -15,6 +15,7 @@ mod freshness;
 mod guards;
 mod index_nodes;
 mod liveness;
+mod minority;
 mod monitoring;
 mod nested_paths;
 mod preconditions;

@@ -341,6 +341,9 @@ async fn run_connection(
                 let error = Error::outcome_unknown("the peer is in an epoch of another branch");
                 envelope.body = Err(error.into());
             }
+            if let Err(RequestError::Superseded(recovery)) = &envelope.body {
+                crate::minority::record_recovery(&link.context, (**recovery).clone());
+            }
             let mut table = calls.table.lock();
             table.reply_count += 1;
             if let Some(sender) = table.waiting.remove(&envelope.id) {

@@ -23,6 +23,7 @@ use crate::gossip::GossipItem;
 use crate::health::NodeHealth;
 use crate::history::RecoveredLog;
 use crate::member_history::{MemberHistory, NodeReport};
+use crate::minority::{MinorityRecovery, MinorityRequest};
 use crate::raft_types::{
     AppendRequest, CommandResults, Entry, LogId, StoredMembership, Types, Vote, VoteRequest,
     VoteResponse,
@@ -194,6 +195,8 @@ pub(crate) enum Request {
         url: String,
         is_requested: bool,
     },
+    /// Needs cluster version 5.
+    Minority(MinorityRequest),
 }
 
 /// The body of an envelope.
@@ -276,6 +279,7 @@ impl Message for Request {
             Self::Describe | Self::DescribeWithDetails | Self::Confirm { .. }
             // The coordinator of a forced recovery has compared the branches of its participants.
             | Self::PrepareEpoch { .. } | Self::StoreRecoveredLog(_) | Self::Waive(_)
+            | Self::Minority(_)
         )
     }
 
@@ -348,6 +352,7 @@ pub(crate) enum Response {
     RetiredPosition,
     Difference(DifferenceResponse),
     RunReport(RunAnswer),
+    AppliedTimestamp(Timestamp),
 }
 
 impl Response {
@@ -395,6 +400,9 @@ pub(crate) enum RequestError {
     RelayFailed,
     #[error(transparent)]
     Failed(#[from] Error),
+    /// Needs cluster version 5.
+    #[error("a minority has continued in epoch {}", .0.epoch)]
+    Superseded(Box<MinorityRecovery>),
 }
 
 /// A timestamp that covers every write acknowledged before it was requested.

@@ -220,6 +220,12 @@ async fn handle_envelope(link: &Link, envelope: Envelope<Request>) -> (u64, Repl
         link.context.admission_wakeup.notify_one();
         return (envelope.id, Err(RequestError::OtherCluster));
     }
+    let sender_epoch = (envelope.branch.as_ref()).map_or(0, |branch| branch.term_epoch);
+    if link.is_from_own_cluster(&envelope)
+        && let Err(refusal) = link.context.minority.check_sender(sender_epoch)
+    {
+        return (envelope.id, Err(refusal));
+    }
     if link.is_from_other_branch(&envelope) {
         return (envelope.id, Err(RequestError::OtherCluster));
     }

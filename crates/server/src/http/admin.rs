@@ -1,11 +1,11 @@
 //! Founding a cluster, changing its membership, and injecting faults. All need the admin role.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidegate_core::Result;
-use tidegate_log::{LogFaults, ReplicaId, parse_node_id};
+use tidegate_log::{LogFaults, Member, MinorityPlan, ReplicaId, format_node_id, parse_node_id};
 use tidegate_node::{NodeFaults, SpaceFaults};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -62,12 +62,50 @@ struct ProceedRequest {
     /// Exactly the members that do not answer, or if all do, members of a majority that has lost its logs.
     #[schema(value_type = Vec<String>, min_items = 1, max_items = 1000)]
     node_ids: MemberList,
+    /// Lets the members that answer continue even if they are no quorum. That removes all others, which
+    /// must not be running: they serve a separate database until a survivor reaches them.
+    #[serde(default)]
+    accept_data_loss: bool,
+    /// Changes nothing, and returns only `minority`.
+    #[serde(default)]
+    dry_run: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 struct ProceedResponse {
-    /// The new epoch, which refuses tokens beyond the recovered log.
-    epoch: u32,
+    /// The new epoch, which refuses tokens beyond the recovered log. Absent with `dry_run`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    epoch: Option<u32>,
+    /// Present if the members that answer are no quorum.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    minority: Option<MinorityReport>,
+}
+
+/// What the recovery of a minority keeps and removes.
+#[derive(Serialize, ToSchema)]
+struct MinorityReport {
+    /// The ids of the members that become the only voters.
+    survivor_ids: Vec<String>,
+    /// The URLs of the removed members that do not answer, by id.
+    silent_member_urls: BTreeMap<String, String>,
+    /// The ids of the removed members that have already stopped as diverged.
+    diverged_ids: Vec<String>,
+    /// Every acknowledged write through this timestamp is kept. Later ones may be lost.
+    kept_timestamp: String,
+}
+
+impl From<&MinorityPlan> for MinorityReport {
+    fn from(plan: &MinorityPlan) -> Self {
+        let get_id = |member: &Member| format_node_id(member.replica);
+        Self {
+            survivor_ids: plan.survivors.iter().map(get_id).collect(),
+            silent_member_urls: (plan.silent_members.iter())
+                .map(|member| (get_id(member), member.url.clone()))
+                .collect(),
+            diverged_ids: plan.forked_members.iter().map(get_id).collect(),
+            kept_timestamp: plan.kept_timestamp.0.to_string(),
+        }
+    }
 }
 
 /// The faults of one node. An absent field turns its fault off. If either node of a blocked pair
@@ -168,18 +206,25 @@ async fn remove_member(
 /// Writes that only those members hold are lost.
 #[utoipa::path(post, path = "/v1/cluster/proceed-without", tag = "admin",
     request_body = ProceedRequest,
-    responses((status = OK, description = "A new epoch has begun", body = ProceedResponse)))]
+    responses((status = OK, description = "A new epoch has begun, unless `dry_run` is set", body = ProceedResponse)))]
 async fn proceed_without_members(mut call: Call) -> HttpResult<Json<ProceedResponse>> {
-    let ProceedRequest { node_ids } = call.parse_admin_body().await?;
-    let replicas = parse_node_ids(node_ids.0)?;
-    tracing::warn!(?replicas, "proceeding without members");
-    let epoch = call
-        .service
-        .node
-        .get_log()?
-        .proceed_without(replicas)
-        .await?;
-    Ok(Json(ProceedResponse { epoch }))
+    let request: ProceedRequest = call.parse_admin_body().await?;
+    let replicas = parse_node_ids(request.node_ids.0)?;
+    let log = call.service.node.get_log()?;
+    let plan = match request.accept_data_loss || request.dry_run {
+        true => log.plan_minority_recovery(replicas.clone()).await?,
+        false => None,
+    };
+    let minority = plan.as_ref().map(MinorityReport::from);
+    let mut epoch = None;
+    if !request.dry_run {
+        tracing::warn!(?replicas, "proceeding without members");
+        epoch = Some(match plan {
+            Some(plan) => log.recover_minority(plan).await?,
+            None => log.proceed_without(replicas).await?,
+        });
+    }
+    Ok(Json(ProceedResponse { epoch, minority }))
 }
 
 /// Replace the node's injected faults.

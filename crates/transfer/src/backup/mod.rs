@@ -34,6 +34,7 @@ use crate::dump_message::DumpMessage;
 use crate::output::{Output, OutputReporter};
 use crate::progress::print_message;
 use crate::s3::{S3Object, is_s3_url};
+use crate::stale::describe_staleness;
 use crate::stream::{get_output_name, is_stream};
 
 const BACKUP_FORMAT: FileFormat = FileFormat {
@@ -66,6 +67,9 @@ pub struct BackupArgs {
     /// Replace the target if it exists
     #[arg(long)]
     overwrite: bool,
+    /// Save the newest rows that a running node has, even without a quorum; acknowledged writes may be missing
+    #[arg(long)]
+    allow_stale: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -171,6 +175,7 @@ struct BackupWriter {
     has_saved_versions: bool,
     /// Whether the node of the latest dump lists row versions, without which no segment can follow.
     can_continue: bool,
+    allows_stale: bool,
 }
 
 /// Writes a backup without rows at `location`, from which a later command can read `versions`.
@@ -220,6 +225,7 @@ impl BackupWriter {
             include_listing: self.state.history.is_some(),
             include_versions: true,
             refuse_disputed: true,
+            allow_stale: self.allows_stale,
             max_cluster_version: tidegate_core::ClusterVersion::CURRENT.to_number(),
             ..DumpRequest::default()
         }
@@ -233,6 +239,13 @@ impl BackupWriter {
     ) -> Result<DumpHeader> {
         self.state.check_history(&dump.header)?;
         check_key_collections(&self.versions.header, &dump.header)?;
+        let (watermark, earlier_watermark) =
+            (dump.header.watermark, self.versions.header.watermark);
+        ensure!(
+            !self.allows_stale || watermark >= earlier_watermark,
+            "the newest running node has watermark {watermark}, and the earlier backup the later \
+             {earlier_watermark}; keep that backup, or start a full one"
+        );
         self.can_continue = dump.header.has_versions;
         if dump.header.has_versions {
             self.versions = VersionList::receive_from_dump(&mut dump, &mut self.versions)?;
@@ -373,7 +386,8 @@ fn open_target(args: &BackupArgs) -> Result<(Target, Cluster)> {
     ))
 }
 
-/// Saves all collections, or their changes since a base, at one watermark that covers every acknowledged write.
+/// Saves all collections, or their changes since a base, at one watermark that covers every acknowledged write,
+/// unless `--allow-stale` is set.
 pub fn run_backup(args: BackupArgs) -> Result<()> {
     match write_backup(&args) {
         Err(error) if args.resume && error.is::<LostUpload>() => {
@@ -437,6 +451,7 @@ fn write_backup(args: &BackupArgs) -> Result<()> {
         versions_location: args.resume.then_some(versions_location),
         has_saved_versions: false,
         can_continue: false,
+        allows_stale: args.allow_stale,
     };
     let result = writer.write_segments(&cluster, &reporter);
     if result.as_ref().is_err_and(reports_suspect_rows) {
@@ -452,5 +467,8 @@ fn write_backup(args: &BackupArgs) -> Result<()> {
         header.watermark,
         start.elapsed()
     ));
+    if args.allow_stale {
+        reporter.print_summary(format_args!("{}", describe_staleness(&header)));
+    }
     Ok(())
 }

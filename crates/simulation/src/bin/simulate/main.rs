@@ -20,6 +20,7 @@
 mod cluster;
 mod faults;
 mod history;
+mod lost_majority;
 mod node;
 mod scenarios;
 mod transfer;

@@ -45,6 +45,8 @@ pub enum Scenario {
     VerySlowLinks,
     /// A follower gets most of the entries that it has missed from its zone, not from the leader.
     ReturningFollower,
+    /// A minority continues after a forced recovery, and the other replicas stop when they return.
+    LostMajority,
 }
 
 /// Runs `scenario` on the new `cluster`, beside the workload.
@@ -146,6 +148,10 @@ pub fn run_scenario(cluster: &mut Cluster, scenario: Scenario) -> turmoil::Resul
             replicas
                 .into_iter()
                 .try_for_each(|replica| check_write_commits(cluster, replica))
+        }
+        Scenario::LostMajority => {
+            workload.stop();
+            crate::lost_majority::run_scenario(cluster)
         }
         Scenario::ReturningFollower => {
             workload.stop();
@@ -287,7 +293,7 @@ fn encode_large_write(round: usize) -> Vec<u8> {
     ))
 }
 
-fn encode_write(ids: &[String]) -> Vec<u8> {
+pub fn encode_write(ids: &[String]) -> Vec<u8> {
     let command = Command {
         request_id: None,
         collection: COLLECTION,
