@@ -70,6 +70,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [What the log assumes of openraft and the file system](decisions/log/log-audit.md)
 - [The replicated log](decisions/log/log.md) (superseded)
 - [One invariant for all membership changes](decisions/log/membership-witnesses.md)
+- [Continuing with a minority](decisions/log/minority-recovery.md)
 - [Stalled disks, and timeouts from measured round trips](decisions/log/peer-health.md)
 - [Checking the rejoin rule](decisions/log/rejoin-model.md)
 - [The rejoin rule](decisions/log/rejoin.md) (superseded)

@@ -47,11 +47,11 @@ The scenario `lost-majority` crashes survivors between the steps, runs two comma
 The first version failed 4 of about 130 seeds, all in the report. A repeated command raced with the attempt before it, read the applied timestamp of the new epoch, and so claimed that
 lost writes were kept. The report now ends at the start of any epoch that its plan has not seen, and the command prints it before the first step.
 
-After that, 200 seeds with six replicas passed. Twelve local processes under 20 writes and searches a second lost two zones: the command took 0.5 s, and no acknowledged write was lost.
-With hosts that drop packets instead of refusing them, each of its two plans also waits for the connection timeout.
+After that, 200 seeds with six replicas passed. Twelve local processes under 20 writes and searches a second lost two zones: the command took 0.5 to 1.8 s on busy cores in three runs, and no acknowledged write was lost.
+Hosts that drop packets instead of refusing them were only simulated. Each of the two plans then waits for the connection timeout.
 
 ## Limits
 
-- The survivors' membership knows the lost URLs as removed, so [the witness rule](membership-witnesses.md) allows only half of the later voters to reuse them. Four survivors grew to eight at the old URLs, and the other four need new ones.
+- The survivors' membership knows the lost URLs as removed, so [the witness rule](membership-witnesses.md) allows only half of the later voters to reuse them. Four survivors grew to eight at the old URLs, and to twelve at new ones.
 - A kept write's token is refused if the lost majority committed the write in a later term than the recovered log ends in. That is safe.
 - A recovery of the old quorum in the second that a minority's epoch names gets the same number. Neither group stops then.

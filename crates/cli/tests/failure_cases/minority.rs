@@ -214,6 +214,41 @@ async fn two_of_five_are_backed_up_and_continue_with_their_newest_state() -> Res
 }
 
 #[tokio::test]
+async fn standbys_are_backed_up_and_continue_after_the_loss_of_every_voter() -> Result<()> {
+    let mut options = ClusterOptions::new(BINARY, 3);
+    options.standby_count = 2;
+    let mut fixture = Fixture::start_with(&options).await?;
+    write_and_stop(&mut fixture, 0..10, 3).await?;
+    let kept = write_and_stop(&mut fixture, 10..20, 4).await?;
+    let lost = fixture.clients[2].load_rows(20..30).await?;
+    fixture.cluster.kill_nodes(&[0, 1, 2]).await?;
+    for index in [3, 4] {
+        fixture.cluster.nodes[index].restart()?;
+    }
+    wait_for_no_leader(&fixture, &[3, 4]).await?;
+
+    let run = |arguments| run_open_command(&fixture, 3, arguments);
+    wait_until("both standbys to load their rows", async || {
+        let output = run("backup stale.backup --allow-stale --overwrite")?;
+        ensure!(output.contains("saved 20 rows"), output);
+        Ok(())
+    })
+    .await?;
+    let output = run("cluster proceed-without r0,r1,r2 --accept-data-loss")?;
+    assert!(output.contains("voters:      r3, r4"), "{output}");
+    fixture.clients[3].load_rows(30..31).await?;
+    for client in &fixture.clients[3..] {
+        assert_rows(client, &kept.token, (0..20).chain([30])).await?;
+        assert_token_is_invalid(client, &lost.token).await?;
+    }
+
+    for index in 0..3 {
+        fixture.cluster.nodes[index].restart()?;
+    }
+    wait_until_stopped(&fixture, &[0, 1, 2]).await
+}
+
+#[tokio::test]
 async fn a_partition_is_refused_and_a_forced_recovery_stops_the_serving_majority() -> Result<()> {
     let mut fixture = Fixture::start(3).await?;
     let kept = fixture.clients[0].load_rows(0..10).await?;
