@@ -136,15 +136,15 @@ impl<'a> TableView<'a> {
     /// Records whether a read has needed the disk. Concurrent calls may count as one.
     pub fn record_disk_use(self, needs_disk: bool) {
         let count = &self.table.cold_read_count;
-        let remaining_count = count.load(Ordering::Relaxed).saturating_sub(1);
-        count.store(
-            if needs_disk {
-                COLD_READ_COUNT
-            } else {
-                remaining_count
-            },
-            Ordering::Relaxed,
-        );
+        let old_count = count.load(Ordering::Relaxed);
+        let new_count = match needs_disk {
+            true => COLD_READ_COUNT,
+            false => old_count.saturating_sub(1),
+        };
+        // A store would take the cache line from every other reader.
+        if new_count != old_count {
+            count.store(new_count, Ordering::Relaxed);
+        }
     }
 
     #[inline(always)]

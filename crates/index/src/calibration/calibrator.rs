@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use cpu_time::ThreadTime;
 use tidegate_core::Timestamp;
 use tidegate_store::TableView;
+use tidegate_store::disk::run_in_batches;
 
 use super::sampler::{Sampler, choose_tree};
 use super::trainer::{Trainer, Urgency};
@@ -53,7 +54,8 @@ impl Target {
                 let view = open_view(engine, indexes)?;
                 let (managed, table) = (&indexes.vectors.structure, view.get_table().ok()?);
                 let reader = view.read_attributes()?;
-                (managed.code_scans).run_step(table, &reader, managed.tenants.as_ref())?;
+                let tenants = managed.tenants.as_ref();
+                run_in_batches(|| managed.code_scans.run_step(table, &reader, tenants))?;
                 find_code_scan_share(engine, indexes)
             }
         }
@@ -168,7 +170,7 @@ impl ModelTarget {
             row_count,
         };
         let calibration = self.get_calibration();
-        Trainer::sample_query(calibration, sampler, change_count);
+        run_in_batches(|| Trainer::sample_query(calibration, sampler, change_count));
         // A fit can take a tenth of a second, and a view would retain expired rows meanwhile.
         drop(view);
         let mut trainer = calibration.trainer.lock();

@@ -18,7 +18,7 @@ use super::codel::{Arrival, Codel};
 pub(super) struct Demand {
     pub flow: Flow,
     pub read_count: usize,
-    /// The estimated CPU time of all of its reads.
+    /// The estimated [cost](super::flow::ReadCosts) of all of its reads.
     pub cost: Duration,
     pub arrived_at: Instant,
 }
@@ -116,6 +116,10 @@ impl<T> FairQueue<T> {
             let oldest = flow.arrival_times.front();
             oldest.is_some_and(|&time| flow.codel.should_refuse(now, now - time, arrival))
         })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     fn get_flow(&mut self, flow: Flow) -> &mut FlowState {

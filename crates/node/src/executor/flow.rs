@@ -39,10 +39,11 @@ impl Flow {
     }
 }
 
-/// The CPU time of reads, in nanoseconds.
+/// The costs of reads, in nanoseconds.
 pub(super) struct ReadCosts {
-    /// Of the recent reads of each flow.
+    /// The CPU time and the disk waits of the recent reads of each flow.
     means: Box<[AtomicU32; COST_ENTRY_COUNT]>,
+    /// The CPU time of each key.
     pub(super) totals: KeyCounters,
 }
 
@@ -58,21 +59,20 @@ impl ReadCosts {
         &self.means[flow.0 as usize % COST_ENTRY_COUNT]
     }
 
-    /// Returns the expected CPU time of the next read of `flow`.
+    /// Returns the expected cost of the next read of `flow`.
     pub(super) fn estimate_cost(&self, flow: Flow) -> Duration {
         Duration::from_nanos(self.get_entry(flow).load(Ordering::Relaxed).into())
     }
 
-    /// Adds `cpu_time` to the total of the key of `flow`, and leaves the estimate unchanged.
+    /// Adds `cpu_time` to the total of the key of `flow`.
     pub(super) fn charge_key(&self, flow: Flow, cpu_time: Duration) {
         self.totals
             .add(flow.get_key_tag(), cpu_time.as_nanos() as u64);
     }
 
-    /// Records that `read_count` reads took `cpu_time` together. Concurrent calls may count as one.
-    pub(super) fn record_reads(&self, flow: Flow, read_count: usize, cpu_time: Duration) {
-        self.charge_key(flow, cpu_time);
-        let total = self.estimate_cost(flow) * SMOOTHED_READ_COUNT + cpu_time;
+    /// Records that `read_count` reads had `cost` together. Concurrent calls may count as one.
+    pub(super) fn record_reads(&self, flow: Flow, read_count: usize, cost: Duration) {
+        let total = self.estimate_cost(flow) * SMOOTHED_READ_COUNT + cost;
         let mean = total / (SMOOTHED_READ_COUNT + read_count as u32);
         let nanos = u32::try_from(mean.as_nanos()).unwrap_or(u32::MAX);
         self.get_entry(flow).store(nanos, Ordering::Relaxed);

@@ -39,12 +39,10 @@ impl QueuedJob {
 /// The kinds of thread that run jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ThreadKind {
-    /// It also serves sockets.
+    /// It also serves sockets, so it never waits for the disk.
     Io,
-    /// It only runs reads, and never waits for the disk.
+    /// It only runs reads.
     Worker,
-    /// It only runs reads, and may wait for the disk.
-    DiskWorker,
 }
 
 /// What the reads of one batch share. A batch is the jobs that a thread runs without a pause.
@@ -56,6 +54,8 @@ pub(crate) struct BatchContext {
     pub(crate) thread_kind: ThreadKind,
     /// The reads that have ended within their time slice.
     pub(crate) answered_count: usize,
+    /// The reads that have left for a worker because they need the disk. That measures their cost.
+    pub(crate) cold_count: usize,
     pub(crate) views: ViewCache,
 }
 
@@ -66,6 +66,7 @@ impl BatchContext {
             should_shed: false,
             thread_kind,
             answered_count: 0,
+            cold_count: 0,
             views: ViewCache::default(),
         }
     }
@@ -74,7 +75,7 @@ impl BatchContext {
     pub(crate) fn get_slice_start(&self) -> Instant {
         match self.thread_kind {
             ThreadKind::Io => self.now,
-            ThreadKind::Worker | ThreadKind::DiskWorker => self.now + WORKER_EXTRA_TIME,
+            ThreadKind::Worker => self.now + WORKER_EXTRA_TIME,
         }
     }
 }

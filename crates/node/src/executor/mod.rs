@@ -1,6 +1,6 @@
 //! Chooses the thread on which an admitted read runs, and sheds reads under overload.
 //!
-//! The reads of one API key in one collection are a [`Flow`], whose mean CPU time is measured. Those of a
+//! The reads of one API key in one collection are a [`Flow`], whose mean cost is measured. Those of a
 //! cheap flow join the [`queue`] of the thread that received them, which runs them in batches. The others
 //! go to the [`workers`], as do the backlog of a thread that is behind and reads that need uncached rows.
 //!
@@ -158,14 +158,14 @@ impl Executor {
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 
-    /// Does the same on a thread that may wait for the disk.
-    pub(crate) fn run_on_disk_thread<T: Send + 'static>(
+    /// Does the same on a worker, which may wait for the disk.
+    pub(crate) fn run_on_worker<T: Send + 'static>(
         &self,
         flow: Flow,
         read: impl FnOnce(&mut BatchContext) -> T + Send + 'static,
     ) -> impl Future<Output = Result<T>> {
         let (job, receiver) = SingleRead::new(read);
-        self.workers.push_disk_job(QueuedJob::new(flow, job));
+        self.workers.push_job(QueuedJob::new(flow, job));
         async { receiver.await.map_err(|_| self.shed_read()) }
     }
 

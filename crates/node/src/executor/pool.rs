@@ -1,7 +1,8 @@
 //! A pool of worker threads behind one [`FairQueue`].
 //!
-//! A worker sleeps only while the queue is empty, and each new task wakes one. That is the worker that
-//! ran last, because its memory is still in the CPU's caches.
+//! A worker sleeps only while the queue is empty or the pool has its most *active* workers: those that
+//! neither sleep nor wait for the disk. The one that wakes is the one that ran last, because its memory
+//! is still in the CPU's caches.
 
 use std::io;
 use std::ops::ControlFlow;
@@ -24,12 +25,14 @@ struct State {
     idle_workers: Vec<Thread>,
     /// The workers that have not been started, because no task has needed them.
     spare_worker_count: usize,
+    active_count: usize,
     is_closed: bool,
 }
 
 struct Shared {
     thread_name: &'static str,
     class: WorkClass,
+    max_active_count: usize,
     state: Mutex<State>,
 }
 
@@ -41,7 +44,8 @@ pub(super) struct Pool(pub(super) PoolHandle);
 pub(super) struct PoolHandle(Arc<Shared>);
 
 impl Pool {
-    /// Starts `worker_count` workers for `tasks`, and up to `spare_worker_count` more on demand.
+    /// Starts `worker_count` workers for `tasks`. Up to `spare_worker_count` more take the place of
+    /// those that [wait for the disk](PoolHandle::run_disk_wait).
     pub(super) fn start(
         thread_name: &'static str,
         class: WorkClass,
@@ -52,10 +56,16 @@ impl Pool {
         let pool = Self(PoolHandle(Arc::new(Shared {
             thread_name,
             class,
+            // Otherwise the number of threads is the limit, and a long read does not count.
+            max_active_count: match spare_worker_count {
+                0 => usize::MAX,
+                _ => worker_count,
+            },
             state: Mutex::new(State {
                 tasks,
                 idle_workers: Vec::new(),
                 spare_worker_count,
+                active_count: 0,
                 is_closed: false,
             }),
         })));
@@ -80,9 +90,11 @@ impl PoolHandle {
     pub(super) fn start_worker(&self) -> io::Result<()> {
         let pool = self.clone();
         let run = move || {
+            pool.0.state.lock().active_count += 1;
             while let Some((task, should_shed)) = pool.wait_for_task()
                 && task(should_shed).is_continue()
             {}
+            pool.0.state.lock().active_count -= 1;
         };
         self.0.class.spawn_thread(self.0.thread_name, run).map(drop)
     }
@@ -93,7 +105,25 @@ impl PoolHandle {
             return;
         }
         let _shed_task = state.tasks.push(task, demand);
+        self.wake_worker(state);
+    }
+
+    /// Runs `wait`, during which the calling worker uses no core, so that another may run tasks.
+    pub(super) fn run_disk_wait(&self, wait: impl FnOnce()) {
+        let mut state = self.0.state.lock();
+        state.active_count -= 1;
+        self.wake_worker(state);
+        wait();
+        self.0.state.lock().active_count += 1;
+    }
+
+    /// Makes another worker active, if there is a task and a core for it.
+    fn wake_worker(&self, mut state: MutexGuard<'_, State>) {
+        if state.tasks.is_empty() || state.active_count >= self.0.max_active_count {
+            return;
+        }
         let idle_worker = state.idle_workers.pop();
+        state.active_count += usize::from(idle_worker.is_some());
         let needs_worker = idle_worker.is_none() && state.spare_worker_count > 0;
         state.spare_worker_count -= usize::from(needs_worker);
         // A worker that wakes under the lock can be handed the lock before it has a core. The I/O
@@ -126,15 +156,20 @@ impl PoolHandle {
     fn wait_for_task(&self) -> Option<(Task, bool)> {
         let mut state = self.0.state.lock();
         while !state.is_closed {
-            if let Some(task) = state.tasks.pop(Instant::now()) {
+            if state.active_count <= self.0.max_active_count
+                && let Some(task) = state.tasks.pop(Instant::now())
+            {
                 return Some(task);
             }
             let worker = thread::current();
             let worker_id = worker.id();
             state.idle_workers.push(worker);
+            state.active_count -= 1;
             MutexGuard::unlocked(&mut state, thread::park);
-            // A thread can wake without a task.
+            // A thread can wake without a call of `wake_worker`.
+            let idle_count = state.idle_workers.len();
             state.idle_workers.retain(|other| other.id() != worker_id);
+            state.active_count += idle_count - state.idle_workers.len();
         }
         None
     }

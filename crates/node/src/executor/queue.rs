@@ -138,12 +138,11 @@ impl JobQueue {
             }
             total_read_count += read_count as u32;
             let start_cpu_time = std::mem::replace(&mut cpu_time, read_thread_cpu_time());
+            let cold_count = std::mem::take(&mut context.cold_count);
+            let (costs, cost) = (&self.workers.costs, cpu_time - start_cpu_time);
+            costs.charge_key(queued.flow, cost);
             if !context.should_shed {
-                (self.workers.costs).record_reads(
-                    queued.flow,
-                    read_count,
-                    cpu_time - start_cpu_time,
-                );
+                costs.record_reads(queued.flow, read_count - cold_count, cost);
             }
             if queued.job.get_remaining_count() > 0 {
                 let mut state = self.state.lock();

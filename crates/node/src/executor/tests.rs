@@ -239,6 +239,48 @@ async fn workers_take_the_reads_that_their_thread_does_not_reach_in_time() {
     try_join_all(reads).await.unwrap();
 }
 
+#[test]
+fn a_spare_worker_runs_tasks_only_while_another_waits_for_the_disk() {
+    use std::sync::mpsc::channel;
+
+    let pool = Pool::start("read", Bulk, 1, 3, FairQueue::new(100, || false)).unwrap();
+    let push_task = |run: Box<dyn FnOnce() + Send>| {
+        let demand = Demand {
+            flow: FLOW,
+            read_count: 1,
+            cost: TIME_SLICE,
+            arrived_at: Instant::now(),
+        };
+        let task = move |_| {
+            run();
+            ControlFlow::Continue(())
+        };
+        pool.0.push_task(Box::new(task), demand);
+    };
+    let (end_sender, end_receiver) = channel();
+    // The first round starts the spare workers, and the second wakes them.
+    for _ in 0..2 {
+        // No wait ends before all four have begun.
+        for barrier in std::iter::repeat_n(Arc::new(Barrier::new(4)), 4) {
+            let (handle, end_sender) = (pool.0.clone(), end_sender.clone());
+            push_task(Box::new(move || {
+                handle.run_disk_wait(|| _ = barrier.wait());
+                end_sender.send(true).unwrap();
+            }));
+        }
+        (0..4).for_each(|_| assert_eq!(end_receiver.recv_timeout(LONG_TIMEOUT), Ok(true)));
+        for core in std::iter::repeat_n(Arc::new(parking_lot::Mutex::new(())), 8) {
+            let end_sender = end_sender.clone();
+            push_task(Box::new(move || {
+                let guard = core.try_lock();
+                thread::sleep(TIME_SLICE);
+                end_sender.send(guard.is_some()).unwrap();
+            }));
+        }
+        (0..8).for_each(|_| assert_eq!(end_receiver.recv_timeout(LONG_TIMEOUT), Ok(true)));
+    }
+}
+
 /// Reads that each take a time slice, and report how many remain.
 struct SlowReads(usize, mpsc::UnboundedSender<usize>);
 

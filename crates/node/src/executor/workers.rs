@@ -1,12 +1,16 @@
 //! The threads of interactive reads that would delay the sockets of an I/O thread.
+//!
+//! One runs on each core. While it waits for the disk, a spare one takes its place.
 
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use tidegate_scheduler::WorkClass::Interactive;
 use tidegate_scheduler::{is_cpu_saturated, read_thread_cpu_time, record_interactive_requests};
+use tidegate_store::disk::run_with_wait_handler;
 
 use super::fair_queue::{Demand, FairQueue};
 use super::flow::ReadCosts;
@@ -14,42 +18,34 @@ use super::job::{QueuedJob, ThreadKind};
 use super::pool::Pool;
 use super::{Arrival, BatchContext, Flow, INTERACTIVE_QUEUE_CAPACITY, MAX_LOCAL_DELAY};
 
-/// A read keeps its thread while it waits for the disk, so there are several for each core.
-const DISK_THREADS_PER_CORE: usize = 4;
+/// A read keeps its thread while it waits for the disk, so there can be several for each core.
+const MAX_THREADS_PER_CORE: usize = 4;
 /// Fewer threads would leave a disk's queue short.
-const MIN_DISK_THREAD_COUNT: usize = 32;
+const MIN_THREAD_LIMIT: usize = 32;
+
+/// The workers of this process that wait for the disk.
+static WAITING_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// Runs jobs, and measures their costs.
 pub(super) struct Workers {
     pub(super) costs: Arc<ReadCosts>,
-    cpu_pool: Pool,
-    disk_pool: Pool,
+    pool: Pool,
 }
 
 impl Workers {
     pub(super) fn start(core_count: usize) -> io::Result<Self> {
-        let create_queue = |is_saturated| FairQueue::new(INTERACTIVE_QUEUE_CAPACITY, is_saturated);
-        let spare_count = MIN_DISK_THREAD_COUNT.max(DISK_THREADS_PER_CORE * core_count) - 1;
-        let disk_queue = create_queue((|| true) as fn() -> bool);
-        let cpu_queue = create_queue(is_cpu_saturated);
+        // A queue that stands beside idle cores can wait for the disk.
+        let is_saturated = || is_cpu_saturated() || WAITING_COUNT.load(Ordering::Relaxed) > 0;
+        let queue = FairQueue::new(INTERACTIVE_QUEUE_CAPACITY, is_saturated);
+        let spare_count = MIN_THREAD_LIMIT.max(MAX_THREADS_PER_CORE * core_count) - core_count;
         Ok(Self {
             costs: Arc::new(ReadCosts::new()),
-            cpu_pool: Pool::start("read", Interactive, core_count, 0, cpu_queue)?,
-            disk_pool: Pool::start("read-disk", Interactive, 1, spare_count, disk_queue)?,
+            pool: Pool::start("read", Interactive, core_count, spare_count, queue)?,
         })
     }
 
-    /// Queues `job` for a worker that never waits for the disk.
-    pub(super) fn push_job(&self, job: QueuedJob) {
-        self.push_to_pool(&self.cpu_pool, ThreadKind::Worker, job);
-    }
-
-    /// Queues `job` for a worker that may wait for the disk.
-    pub(super) fn push_disk_job(&self, job: QueuedJob) {
-        self.push_to_pool(&self.disk_pool, ThreadKind::DiskWorker, job);
-    }
-
-    fn push_to_pool(&self, Pool(pool): &Pool, thread_kind: ThreadKind, queued: QueuedJob) {
+    /// Queues a job for a worker.
+    pub(super) fn push_job(&self, queued: QueuedJob) {
         let QueuedJob {
             mut job,
             flow,
@@ -62,40 +58,45 @@ impl Workers {
             cost: self.costs.estimate_cost(flow) * read_count as u32,
             arrived_at,
         };
-        let costs = Arc::clone(&self.costs);
+        let (costs, pool) = (Arc::clone(&self.costs), self.pool.0.clone());
         let task = move |should_shed| {
-            let mut context = BatchContext::new(thread_kind, Instant::now());
+            let mut context = BatchContext::new(ThreadKind::Worker, Instant::now());
             context.should_shed = should_shed;
             let start_cpu_time = read_thread_cpu_time();
-            while job.get_remaining_count() > 0 {
-                job.execute_next(&mut context);
-                context.now = Instant::now();
-            }
-            // The costs decide where a read starts, and none starts on a disk worker.
+            let handle_wait = move |wait: &mut dyn FnMut()| {
+                WAITING_COUNT.fetch_add(1, Ordering::Relaxed);
+                pool.run_disk_wait(wait);
+                WAITING_COUNT.fetch_sub(1, Ordering::Relaxed);
+            };
+            let wait_time = run_with_wait_handler(Box::new(handle_wait), || {
+                while job.get_remaining_count() > 0 {
+                    job.execute_next(&mut context);
+                    context.now = Instant::now();
+                }
+            });
             let cpu_time = read_thread_cpu_time() - start_cpu_time;
-            match !should_shed && thread_kind == ThreadKind::Worker {
-                true => costs.record_reads(flow, read_count, cpu_time),
-                false => costs.charge_key(flow, cpu_time),
+            costs.charge_key(flow, cpu_time);
+            if !should_shed {
+                costs.record_reads(flow, read_count, cpu_time + wait_time);
             }
             record_interactive_requests(context.answered_count);
             ControlFlow::Continue(())
         };
-        pool.push_task(Box::new(task), demand);
+        self.pool.0.push_task(Box::new(task), demand);
     }
 
-    /// Returns the number of reads in the queues that are behind.
+    /// Returns the number of queued reads if the queue is behind.
     pub(super) fn count_delayed_reads(&self, now: Instant) -> usize {
-        let count_reads = |Pool(pool): &Pool| pool.count_delayed_reads(now, MAX_LOCAL_DELAY);
-        count_reads(&self.cpu_pool) + count_reads(&self.disk_pool)
+        self.pool.0.count_delayed_reads(now, MAX_LOCAL_DELAY)
     }
 
-    /// Returns whether a read of `flow` would most likely be shed for lack of CPU time.
+    /// Returns whether a read of `flow` would most likely be shed.
     pub(super) fn should_refuse(&self, flow: Flow, arrival: Arrival) -> bool {
-        self.cpu_pool.0.should_refuse(flow, arrival)
+        self.pool.0.should_refuse(flow, arrival)
     }
 
-    /// Returns whether reads are being shed for lack of CPU time.
+    /// Returns whether reads are being shed.
     pub(super) fn is_shedding(&self, now: Instant) -> bool {
-        self.cpu_pool.0.is_shedding(now)
+        self.pool.0.is_shedding(now)
     }
 }

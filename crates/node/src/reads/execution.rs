@@ -61,7 +61,7 @@ pub(crate) enum Deferral {
     Pending,
     /// It takes longer than a time slice on this view.
     Bulk(Arc<ReadView>),
-    /// It is expected to need rows of this view that are not cached.
+    /// It is on an I/O thread, and is expected to need rows of this view that are not cached.
     Cold(Arc<ReadView>),
 }
 
@@ -82,14 +82,13 @@ pub(super) fn try_read<R: Read, T>(
     let Some(view) = view else {
         return Ok(ControlFlow::Continue(Deferral::Pending));
     };
-    let may_wait_for_disk = context.thread_kind == ThreadKind::DiskWorker;
-    // A read reaches a disk thread only after these tests.
-    if !may_wait_for_disk {
-        if read.is_bulk(&view) {
-            return Ok(ControlFlow::Continue(read.defer_bulk(view)));
-        } else if view.is_cold() {
-            return Ok(ControlFlow::Continue(Deferral::Cold(view)));
-        }
+    if read.is_bulk(&view) {
+        return Ok(ControlFlow::Continue(read.defer_bulk(view)));
+    }
+    let may_wait_for_disk = context.thread_kind == ThreadKind::Worker;
+    if !may_wait_for_disk && view.is_cold() {
+        context.cold_count += 1;
+        return Ok(ControlFlow::Continue(Deferral::Cold(view)));
     }
     let start = context.get_slice_start();
     let run = || run_for_time_slice(start, || respond(read, &view));
@@ -159,7 +158,7 @@ pub(super) async fn resume_read<R: Read>(
         };
         let attempt = move |context: &mut _| (try_read(&mut *read, view, context, respond), read);
         let (outcome, returned_read) = match is_cold {
-            true => executor.run_on_disk_thread(flow, attempt).await?,
+            true => executor.run_on_worker(flow, attempt).await?,
             false => executor.run_interactive(flow, attempt).await?,
         };
         match outcome? {

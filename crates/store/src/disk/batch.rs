@@ -15,9 +15,14 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// After this many cached ranges in a row, a read tests only one in [`SAMPLING_INTERVAL`], because a
 /// test costs as much as scoring a vector.
 const MAX_TESTED_RUN_LENGTH: usize = 128;
-const SAMPLING_INTERVAL: usize = 16;
+pub(super) const SAMPLING_INTERVAL: usize = 16;
 /// After this many tests of a thread have passed in a row, its reads sample from their first range on.
 pub(super) const MIN_TRUSTED_TEST_COUNT: usize = 4_096;
+
+/// While the page cache holds less than this share of the row files, a read samples likewise after
+/// [`MAX_TESTED_MISS_COUNT`] uncached ranges in a row. A test costs a third of a disk read.
+const MAX_SAMPLED_CACHE_SHARE: f64 = 0.125;
+pub(super) const MAX_TESTED_MISS_COUNT: usize = 2;
 
 /// The most cached ranges that are remembered.
 const MAX_CACHED_RANGE_COUNT: usize = 64;
@@ -38,6 +43,15 @@ pub(crate) fn get_cache_bytes() -> u64 {
     CACHE_BYTES.load(Ordering::Relaxed)
 }
 
+/// Returns the memory that is left for the page cache, divided by the size of the row files.
+pub(super) fn get_cache_share() -> f64 {
+    #[cfg(feature = "generated-records")]
+    if super::generated::is_active() {
+        return 0.0;
+    }
+    get_cache_bytes() as f64 / get_mapped_bytes() as f64
+}
+
 /// What a read has taken from the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct ReadCounts {
@@ -53,6 +67,7 @@ pub(super) struct PageBatch {
     /// The last ranges that can be read through the mapping.
     cached: Vec<Pages>,
     cached_run_length: usize,
+    uncached_run_length: usize,
     /// The tests since the last one that failed, in this read and in earlier ones.
     passed_test_count: usize,
     pending: Vec<Pages>,
@@ -70,12 +85,13 @@ impl PageBatch {
         self.pending.clear();
         self.copies.clear();
         (self.cached_run_length, self.pending_bytes, self.used_bytes) = (0, 0, 0);
+        self.uncached_run_length = 0;
         std::mem::take(&mut self.counts)
     }
 
     /// Returns whether `pages` can be read through the mapping without a wait.
     pub fn test_pages(&mut self, pages: Pages) -> bool {
-        if self.cached.iter().rev().any(|other| other.contains(pages)) {
+        if self.is_known_as_cached(pages) {
             return true;
         }
         let is_tested = self.cached_run_length < MAX_TESTED_RUN_LENGTH
@@ -91,6 +107,27 @@ impl PageBatch {
         true
     }
 
+    /// Like [`test_pages`](Self::test_pages), but may presume that `pages` are uncached.
+    pub fn sample_pages(&mut self, pages: Pages, get_cache_share: impl FnOnce() -> f64) -> bool {
+        let is_presumed_uncached = self.uncached_run_length >= MAX_TESTED_MISS_COUNT
+            && !self.uncached_run_length.is_multiple_of(SAMPLING_INTERVAL)
+            && get_cache_share() < MAX_SAMPLED_CACHE_SHARE;
+        if is_presumed_uncached && self.is_known_as_cached(pages) {
+            return true;
+        }
+        let is_cached = !is_presumed_uncached && self.test_pages(pages);
+        self.uncached_run_length = if is_cached {
+            0
+        } else {
+            self.uncached_run_length + 1
+        };
+        is_cached
+    }
+
+    fn is_known_as_cached(&self, pages: Pages) -> bool {
+        self.cached.iter().rev().any(|other| other.contains(pages))
+    }
+
     fn record_cached(&mut self, pages: Pages) {
         if self.cached.len() == MAX_CACHED_RANGE_COUNT {
             self.cached.drain(..MAX_CACHED_RANGE_COUNT / 4);
@@ -103,7 +140,7 @@ impl PageBatch {
         if self.pending.iter().any(|other| other.contains(pages)) {
             return true;
         }
-        if self.find_copy(pages).is_some() || self.test_pages(pages) {
+        if self.find_copy(pages).is_some() || self.sample_pages(pages, get_cache_share) {
             return false;
         }
         self.counts.miss_count += 1;
@@ -143,9 +180,7 @@ impl PageBatch {
         let mut position = self.buffer.as_ptr().align_offset(page_size()) + self.used_bytes;
         self.used_bytes += size_bytes;
 
-        let caching_ratio = (get_cache_bytes() as f64 / get_mapped_bytes() as f64)
-            .powi(2)
-            .max(MIN_CACHING_RATIO);
+        let caching_ratio = get_cache_share().powi(2).max(MIN_CACHING_RATIO);
         let locate = |pages: Pages| Some((pages, Source::find(pages.start)?));
         let locations = SmallVec::<[_; 32]>::from_iter(self.pending.drain(..).filter_map(locate));
         let (mut transfers, mut unused) =
@@ -170,6 +205,12 @@ impl PageBatch {
         #[cfg(feature = "generated-records")]
         super::generated::redirect_reads(&mut transfers);
         run_transfers(&mut transfers);
+        #[cfg(feature = "generated-records")]
+        {
+            drop(transfers);
+            let copies = &self.copies[self.copies.len() - locations.len()..];
+            super::generated::fill_copies(copies, &mut self.buffer);
+        }
     }
 
     fn find_copy(&self, pages: Pages) -> Option<&(Pages, usize)> {

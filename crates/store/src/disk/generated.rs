@@ -140,6 +140,39 @@ pub(crate) fn record_version(location: FileLocation<'_>, id: &str, attributes: &
     }
 }
 
+/// Writes the vector of each page of `copies` to its position in `buffer`, if records are generated.
+/// Several at a time cost two thirds of what [`generate_field`] does.
+pub(super) fn fill_copies(copies: &[(Pages, usize)], buffer: &mut [u8]) {
+    const GROUP_LENGTH: usize = 4;
+    let Some(records) = RECORDS.get() else {
+        return;
+    };
+    let (mut draws, mut positions) = (Vec::new(), Vec::new());
+    for &(pages, position) in copies {
+        for offset in (0..pages.get_size_bytes()).step_by(RECORD_BYTES) {
+            draws.push(
+                records
+                    .get_draw(pages.start + offset)
+                    .load(Ordering::Acquire),
+            );
+            positions.push(position + offset);
+        }
+    }
+    let (mut values, mut bytes) = ([0.0; GROUP_LENGTH * DIMENSION], Vec::new());
+    for (draws, positions) in draws
+        .chunks(GROUP_LENGTH)
+        .zip(positions.chunks(GROUP_LENGTH))
+    {
+        let values = &mut values[..draws.len() * DIMENSION];
+        records.generator.fill_vectors(draws, values);
+        bytes.clear();
+        append_as_float16(bytemuck::cast_slice(values), &mut bytes);
+        for (vector, &position) in bytes.chunks(bytes.len() / draws.len()).zip(positions) {
+            buffer[position..][..vector.len()].copy_from_slice(vector);
+        }
+    }
+}
+
 /// Returns the content of the `mapped` field, if records are generated. Panics unless it has `checksum`.
 pub(crate) fn generate_field(mapped: &[u8], checksum: u32) -> Option<Vec<u8>> {
     let (records, address) = (RECORDS.get()?, mapped.as_ptr().addr());

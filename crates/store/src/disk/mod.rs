@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | is in [`run_cached_read`], as a socket thread is | cancel the read | fail the read |
 //! | is in [`run_disk_read`] | are read in batches into its buffer | fail the read |
-//! | serves no request | are read ahead into the page cache, or in a background batch | are [repaired](crate::damage), or else see [`DamageHandling`] |
+//! | serves no request | are read ahead into the page cache, or [in batches](run_in_batches) | are [repaired](crate::damage), or else see [`DamageHandling`] |
 //!
 //! A reader announces the bytes that it will need by prefetching them. Its first access then reads
 //! all announced pages with one system call. See `journal/decisions/rows/cold-reads.md`.
@@ -29,6 +29,7 @@ mod tests;
 mod transfer;
 mod warm_up;
 
+pub use background::run_in_batches;
 pub(crate) use background::{BACKGROUND_BATCH_LENGTH, read_in_batch, should_read_in_batches};
 pub(crate) use batch::get_cache_bytes;
 pub use batch::set_cache_bytes;
@@ -45,5 +46,6 @@ pub(crate) use substitution::{
     PLACEHOLDER_BYTE, create_substitute, get_damage_handling, get_substitute_count,
     try_optional_read,
 };
+pub use transfer::{WaitHandler, run_with_wait_handler};
 pub use warm_up::FileRegion;
 pub(crate) use warm_up::list_uncached_regions;

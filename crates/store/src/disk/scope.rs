@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidegate_core::{Error, ErrorCode};
 
+use super::background::update_background_batch;
 use super::batch::{PageBatch, ReadCounts};
 use super::pages::Pages;
 use super::read_ahead;
@@ -157,14 +158,17 @@ pub fn count_as_own_rows(score_rows: impl FnOnce()) {
 
 /// Announces an access to the mapped `size_bytes` at `address`, which may have been unmapped since.
 pub(crate) fn request_bytes(address: usize, size_bytes: usize) {
+    let request = |batch: &mut PageBatch| {
+        batch.request_pages(Pages::from_addresses(address..address + size_bytes));
+    };
     match SCOPE.get() {
-        None => read_ahead::request_pages(address, size_bytes),
+        None => update_background_batch(request)
+            .unwrap_or_else(|| read_ahead::request_pages(address, size_bytes)),
         Some(Scope {
             may_wait: false, ..
         }) => {}
         Some(scope) => {
-            let pages = Pages::from_addresses(address..address + size_bytes);
-            update_batch(scope, |batch| batch.request_pages(pages));
+            update_batch(scope, request);
         }
     }
 }
@@ -179,16 +183,16 @@ pub(super) enum Access {
 
 /// Reads `pages` from the disk or cancels the request, if they are not available.
 pub(super) fn prepare_access(pages: Pages) -> Access {
+    let read = |batch: &mut PageBatch| batch.request_pages(pages).then(|| batch.read_pending());
     let Some(scope) = SCOPE.get() else {
+        update_background_batch(read);
         return Access::Background;
     };
     if has_read_ended() {
         return Access::Ended;
     }
     if scope.may_wait {
-        update_batch(scope, |batch| {
-            batch.request_pages(pages).then(|| batch.read_pending())
-        });
+        update_batch(scope, read);
         return Access::Request;
     }
     let is_cancelled = update_batch(scope, |batch| batch.test_pages(pages)) == Some(false);

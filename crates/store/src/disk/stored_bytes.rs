@@ -69,54 +69,48 @@ impl<'a> StoredBytes<'a> {
 
 #[inline(never)]
 fn visit_mapped<T>(mapped: &[u8], checksum: u32, visit: impl FnOnce(&[u8]) -> T) -> T {
-    match prepare_access(Pages::from_bytes(mapped)) {
-        #[cfg(feature = "generated-records")]
-        Access::Background | Access::Request
-            if let Some(bytes) = super::generated::generate_field(mapped, checksum) =>
-        {
-            visit(&bytes)
-        }
-        Access::Background => visit_verified_copy(mapped, checksum, visit),
-        Access::Request => visit_for_request(mapped, checksum, visit),
-        Access::Ended => visit_aligned_copy(&vec![0; mapped.len()], visit),
+    let access = prepare_access(Pages::from_bytes(mapped));
+    if let Access::Ended = access {
+        return visit_aligned_copy(&vec![0; mapped.len()], visit);
     }
-}
-
-/// Background work cannot be discarded, so it gets bytes that cannot change after their verification.
-fn visit_verified_copy<T>(mapped: &[u8], checksum: u32, visit: impl FnOnce(&[u8]) -> T) -> T {
     BATCH.with(|batch| {
+        // A copy can predate the row, or come from a failed transfer. Only the mapping shows damage.
         if let Some(copy) = batch.borrow().get_copy(mapped)
             && compute_checksum(copy) == checksum
         {
             return visit(copy);
         }
-        visit_aligned_copy(mapped, |copy| {
-            if compute_checksum(copy) != checksum {
-                handle_damage(mapped);
-                return visit_aligned_copy(&recover_bytes(mapped, checksum), visit);
-            }
-            visit(copy)
-        })
+        #[cfg(feature = "generated-records")]
+        if let Some(bytes) = super::generated::generate_field(mapped, checksum) {
+            return visit(&bytes);
+        }
+        match access {
+            Access::Background => visit_verified_copy(mapped, checksum, visit),
+            _ => visit_for_request(mapped, checksum, visit),
+        }
+    })
+}
+
+/// Background work cannot be discarded, so it gets bytes that cannot change after their verification.
+fn visit_verified_copy<T>(mapped: &[u8], checksum: u32, visit: impl FnOnce(&[u8]) -> T) -> T {
+    visit_aligned_copy(mapped, |copy| {
+        if compute_checksum(copy) != checksum {
+            handle_damage(mapped);
+            return visit_aligned_copy(&recover_bytes(mapped, checksum), visit);
+        }
+        visit(copy)
     })
 }
 
 fn visit_for_request<T>(mapped: &[u8], checksum: u32, visit: impl FnOnce(&[u8]) -> T) -> T {
     let (output, is_replaced) = detect_replacement(|| {
-        BATCH.with(|batch| {
-            // A copy can predate the row, or come from a failed transfer. Only the mapping shows damage.
-            if let Some(copy) = batch.borrow().get_copy(mapped)
-                && compute_checksum(copy) == checksum
-            {
-                return visit(copy);
-            }
-            if compute_checksum(mapped) == checksum {
-                return visit(mapped);
-            }
-            handle_damage(mapped);
-            report_damage(mapped.as_ptr().addr());
-            fail_read(DamagedRow);
-            visit_aligned_copy(&vec![0; mapped.len()], visit)
-        })
+        if compute_checksum(mapped) == checksum {
+            return visit(mapped);
+        }
+        handle_damage(mapped);
+        report_damage(mapped.as_ptr().addr());
+        fail_read(DamagedRow);
+        visit_aligned_copy(&vec![0; mapped.len()], visit)
     });
     if is_replaced {
         fail_read(DamagedRow);

@@ -190,6 +190,51 @@ fn a_thread_samples_its_tests_until_one_fails() {
 }
 
 #[test]
+fn a_read_with_a_small_cache_samples_its_tests_after_misses() {
+    let (fixture, heap_bytes) = (Fixture::new(), [1]);
+    let (cached, mapped) = (
+        Pages::from_bytes(&heap_bytes),
+        Pages::from_bytes(fixture.get_mapped(0)),
+    );
+    let mut batch = batch::PageBatch::default();
+    // Returns how many ranges are read from the disk although they are cached.
+    let mut count_needless_reads = |miss_count, cache_share| {
+        batch.finish_read();
+        (0..miss_count).for_each(|_| _ = batch.sample_pages(mapped, || cache_share));
+        (0..100)
+            .filter(|_| !batch.sample_pages(cached, || cache_share))
+            .count()
+    };
+    let miss_count = batch::MAX_TESTED_MISS_COUNT;
+    let expected_count = if fixture.is_cached(0) {
+        0
+    } else {
+        batch::SAMPLING_INTERVAL - miss_count
+    };
+    assert_eq!(count_needless_reads(miss_count, 0.05), expected_count);
+    assert_eq!(count_needless_reads(miss_count - 1, 0.05), 0);
+    assert_eq!(count_needless_reads(miss_count, 0.5), 0);
+}
+
+#[test]
+fn background_work_reads_announced_records_in_one_batch() {
+    let fixture = Fixture::new();
+    let indexes = (0..RECORD_COUNT).step_by(64);
+    let indexes = Vec::from_iter(indexes.filter(|&index| !fixture.is_cached(index)));
+    background::run_with_batches(|| {
+        for &index in &indexes {
+            request_bytes(fixture.get_mapped(index).as_ptr().addr(), RECORD_BYTES);
+        }
+        for &index in &indexes {
+            assert!(fixture.check_record(index));
+            assert_eq!(BATCH.with_borrow(|batch| batch.counts.batch_count), 1);
+            // The first access has copied all of them.
+            fixture.get_file().set_len(0).unwrap();
+        }
+    });
+}
+
+#[test]
 fn changed_and_unreadable_records_fail_only_their_reads() {
     let fixture = Fixture::new();
     fixture

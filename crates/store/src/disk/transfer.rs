@@ -1,9 +1,11 @@
 //! Runs several file reads concurrently: by io_uring, or where that is not permitted by `pread`.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 /// A file that is open for random reads.
 pub(super) struct Descriptors {
@@ -40,8 +42,38 @@ pub(super) struct Transfer<'a> {
 /// The most transfers in one call.
 pub(super) const MAX_TRANSFER_COUNT: usize = 128;
 
+/// Calls its argument once, which waits for the disk.
+pub type WaitHandler = Box<dyn Fn(&mut dyn FnMut())>;
+
+thread_local! {
+    /// With the duration of its calls.
+    static WAIT_HANDLER: RefCell<Option<(WaitHandler, Duration)>> = const { RefCell::new(None) };
+}
+
+/// Runs `run`, whose batches of disk reads go through `handler`. Returns the time that those took.
+pub fn run_with_wait_handler(handler: WaitHandler, run: impl FnOnce()) -> Duration {
+    let outer_handler = WAIT_HANDLER.replace(Some((handler, Duration::ZERO)));
+    run();
+    let (_, wait_time) = (WAIT_HANDLER.replace(outer_handler)).expect("the handler was set");
+    wait_time
+}
+
 /// Returns when all of `transfers` have ended.
 pub(super) fn run_transfers(transfers: &mut [Transfer<'_>]) {
+    if transfers.is_empty() {
+        return;
+    }
+    WAIT_HANDLER.with_borrow_mut(|handler| match handler {
+        Some((handler, wait_time)) => {
+            let started_at = Instant::now();
+            handler(&mut || submit_and_wait(transfers));
+            *wait_time += started_at.elapsed();
+        }
+        None => submit_and_wait(transfers),
+    });
+}
+
+fn submit_and_wait(transfers: &mut [Transfer<'_>]) {
     #[cfg(target_os = "linux")]
     {
         if ring::try_run_transfers(transfers) {
@@ -67,7 +99,6 @@ pub(super) fn run_transfers(transfers: &mut [Transfer<'_>]) {
 
 #[cfg(target_os = "linux")]
 pub(super) mod ring {
-    use std::cell::RefCell;
     use std::os::fd::AsRawFd;
     use std::os::unix::fs::OpenOptionsExt;
     use std::sync::Once;

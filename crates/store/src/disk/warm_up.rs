@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use super::batch::get_cache_bytes;
-use super::mapped_file::{Source, get_mapped_bytes};
+use super::batch::get_cache_share;
+use super::mapped_file::Source;
 use super::stored_bytes::StoredBytes;
 
 const REGION_BYTES: u64 = 4 << 20;
@@ -30,11 +30,7 @@ impl FileRegion {
 pub(crate) fn list_uncached_regions<'a>(
     fields: impl Iterator<Item = StoredBytes<'a>>,
 ) -> Vec<FileRegion> {
-    #[cfg(feature = "generated-records")]
-    if super::generated::is_active() {
-        return Vec::new();
-    }
-    if get_mapped_bytes() > get_cache_bytes() {
+    if get_cache_share() < 1.0 {
         return Vec::new();
     }
     let all_pages = fields.filter_map(StoredBytes::get_mapped_pages);

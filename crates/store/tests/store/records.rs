@@ -45,6 +45,47 @@ pub fn upsert_notes(
     }
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn the_reads_of_uncached_vectors_include_the_attributes_of_their_records() {
+    use std::cell::Cell;
+    use std::rc::Rc;
+
+    use tidegate_store::disk::{run_disk_read, run_with_wait_handler};
+
+    for layout in [(260, 500), (768, 900), (1536, 1900)] {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _writer) = create_notes(directory.path(), ClusterVersion::CURRENT, 100, layout);
+        for path in list_paths(directory.path(), "records") {
+            let file = fs::File::open(path).unwrap();
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        let snapshot = store.pin_latest();
+        let table = snapshot.list_tables().next().unwrap();
+        let ids = [3, 40, 77];
+        let slots = ids.map(|id| table.find_by_id(&id.to_string()).unwrap());
+        let read_rows = || {
+            assert_eq!(table.read_vectors(&slots).flatten().count(), slots.len());
+            for (id, slot) in ids.into_iter().zip(slots) {
+                let row = table.get_row(slot).unwrap();
+                assert_eq!(row.vector.read()[0], (10_000 + id) as f32);
+                assert!(row.attributes.read().contains(&format!("<001-{id:04}>")));
+            }
+        };
+        let batch_count = Rc::new(Cell::new(0));
+        let handler_count = Rc::clone(&batch_count);
+        let count_batch = move |wait: &mut dyn FnMut()| {
+            handler_count.update(|count| count + 1);
+            wait();
+        };
+        run_with_wait_handler(Box::new(count_batch), || {
+            // A file system in memory needs no batch.
+            let ((), needs_disk) = run_disk_read(read_rows).unwrap();
+            assert_eq!(batch_count.get(), usize::from(needs_disk), "{layout:?}");
+        });
+    }
+}
+
 /// Returns a store at `version` whose checkpoint has `row_count` notes of version 1.
 pub fn create_notes(
     directory: &Path,
