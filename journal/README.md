@@ -93,7 +93,8 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Keeping checkpoints from delaying the log](decisions/rows/checkpoint-pacing.md)
 - [Checkpoints, and vectors on disk](decisions/rows/checkpoints.md) (superseded)
 - [Checksums of replicas and shard copies](decisions/rows/checksums.md)
-- [A read that needs the disk keeps a thread, and reads its rows in batches](decisions/rows/cold-reads.md)
+- [A read that needs the disk keeps a thread, and reads its rows in batches](decisions/rows/cold-reads.md) (superseded)
+- [A cold search waits for the disk on its worker](decisions/rows/cold-search-cost.md)
 - [Repairing a damaged record](decisions/rows/damaged-records.md)
 - [A row in the log states its vector type](decisions/rows/float16.md)
 - [Import, export, backup and restore](decisions/rows/import-export.md)

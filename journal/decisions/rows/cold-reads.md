@@ -1,5 +1,7 @@
 # A read that needs the disk keeps a thread, and reads its rows in batches
 
+Status: superseded in part by [cold-search-cost.md](cold-search-cost.md), which replaces the disk threads.
+
 ## Problem
 
 At 200M × 768, about a twentieth of the vectors are cached. In 0.3.0 a socket thread called `madvise` for each candidate and then waited in a page
