@@ -89,6 +89,9 @@ struct ShardsStatus {
 struct LayoutStatus {
     shard_count: u32,
     neighborhood_collections: Vec<String>,
+    /// Release 0.4 omits it.
+    #[serde(default)]
+    tenant_collections: Vec<String>,
     shards: Vec<ShardStatus>,
 }
 
@@ -310,9 +313,10 @@ async fn print_status(client: &AdminClient, is_json: bool) -> anyhow::Result<()>
         }
         writeln!(
             output,
-            "\n{name} layout: {} shards; placed by neighborhood: {:?}\n{}",
+            "\n{name} layout: {} shards; placed by neighborhood: {:?}; by tenant: {:?}\n{}",
             layout.shard_count,
             layout.neighborhood_collections,
+            layout.tenant_collections,
             table.trim_fmt()
         )?;
     }

@@ -108,6 +108,7 @@ fn main() -> anyhow::Result<()> {
         );
         let prober = Prober::new(layout);
         let query = ProbeQuery {
+            tenant: "",
             collection,
             vector: &[],
             k: 0,

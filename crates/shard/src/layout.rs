@@ -123,7 +123,7 @@ impl Layout {
             };
             let trained = TrainedCollection {
                 row_count,
-                is_neighborhood: placement.depends_on_vector(),
+                has_trained_placement: !matches!(placement, Placement::Hash),
             };
             trained_collections.insert(id, trained);
             layout.set_placement(id, placement);

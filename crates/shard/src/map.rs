@@ -16,7 +16,8 @@ pub const MAX_COPY_COUNT: u32 = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PlacementPolicy {
-    /// By neighborhood for each collection whose searches it makes cheaper.
+    /// By neighborhood for each collection whose searches it makes cheaper. Unless the policy is
+    /// `Hash`, a collection with tenants is placed by tenant.
     #[default]
     Auto,
     /// By hash of the id.
@@ -57,8 +58,8 @@ pub struct LayoutSummary {
 pub struct TrainedCollection {
     /// The rows that the collection had.
     pub row_count: u64,
-    /// Whether it is placed by neighborhood.
-    pub is_neighborhood: bool,
+    /// Whether it is placed by neighborhood or by tenant, and not by hash.
+    pub has_trained_placement: bool,
 }
 
 /// The stage of a copy. The variant order is part of the stored format.

@@ -1,6 +1,6 @@
-//! A collection with tenants on replicas that lag, restart or lose their disk.
+//! A collection with tenants on shards, and on replicas that lag, restart or lose their disk.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tidegate_check::cluster::ClusterOptions;
 use tidegate_check::faults::disk::empty_directory;
@@ -111,5 +111,99 @@ async fn tenants_survive_a_state_transfer_and_a_restart() -> Result<()> {
             assert_eq!(rows["rows"][0]["vector"][0], value as f64);
         }
     }
+    Ok(())
+}
+
+/// Returns the sum over all nodes of the coordinator's `event`.
+async fn count_events(fixture: &Fixture, event: &str) -> Result<f64> {
+    let (name, mut count) = (
+        format!("tidegate_coordinator_events_total{{event=\"{event}\"}}"),
+        0.0,
+    );
+    for client in &fixture.clients {
+        count += client.get_metric(&name).await?;
+    }
+    Ok(count)
+}
+
+#[tokio::test]
+async fn a_search_asks_only_the_shards_of_its_tenant() -> Result<()> {
+    const SHARD_COUNT: usize = 4;
+    let fixture =
+        Fixture::start_with(&ClusterOptions::new(BINARY, 1).with_shards(SHARD_COUNT, 1)).await?;
+    let writer = &fixture.clients[0];
+    recreate_collection(writer, Some("org")).await?;
+    let write_rows = async |tenant: &str, row_count: usize| {
+        let create_row = |id: usize| json!({"id": id.to_string(), "vector": vec![id; DIMENSION]});
+        let upserts = Value::from_iter((0..row_count).map(create_row));
+        writer
+            .write(json!({"tenant": tenant, "upserts": upserts}))
+            .await
+    };
+    write_rows("large", 6000).await?;
+    for index in 0..20 {
+        write_rows(&format!("small-{index}"), 250).await?;
+    }
+    wait_until("a placement by tenant", async || {
+        let status = fixture.cluster.wait_until_settled().await?;
+        ensure!(
+            status["active"]["tenant_collections"] == json!(["notes"]),
+            "{status}"
+        );
+        Ok(())
+    })
+    .await?;
+    // The layout does not list these tenants. Its own spelling of the UUID is in lower case.
+    let uuid = "550E8400-E29B-41D4-A716-446655440000";
+    write_rows(uuid, 12).await?;
+    writer
+        .write(json!({"tenant": "small-1", "deletes": ["0"]}))
+        .await?;
+    let token = write_rows("new", 12).await?.token;
+
+    let search_on = async |client: &Client, mut search: Value| {
+        (search["vector"], search["k"]) = (json!(vec![0; DIMENSION]), json!(12));
+        let response = client.read_locally("/search", search, &token).await?;
+        let hits = get_array(&response, "hits").iter();
+        anyhow::Ok(Vec::from_iter(
+            hits.map(|hit| hit["id"].as_str().unwrap().parse::<usize>().unwrap()),
+        ))
+    };
+    for (search, first_id, max_shard_count) in [
+        (json!({"tenant": "small-0"}), 0, 1),
+        (json!({"tenant": "small-1", "exact": true}), 1, 1),
+        (json!({"filter": {"org": "small-2"}}), 0, 1),
+        (json!({"tenant": "new"}), 0, 1),
+        (json!({"tenant": uuid}), 0, 1),
+        (json!({"tenant": "large", "exact": true}), 0, SHARD_COUNT),
+    ] {
+        // A node repeats a search for which it had an outdated layout or watermark.
+        wait_until("searches that ask only the tenant's shards", async || {
+            let count_requests = async || {
+                anyhow::Ok(
+                    count_events(&fixture, "shard_request").await?
+                        + count_events(&fixture, "row_request").await?,
+                )
+            };
+            let earlier_count = count_requests().await?;
+            for client in &fixture.clients {
+                let ids = search_on(client, search.clone()).await?;
+                assert_eq!(ids, Vec::from_iter(first_id..first_id + 12), "{search}");
+            }
+            let request_count = count_requests().await? - earlier_count;
+            ensure!(
+                request_count as usize <= max_shard_count * fixture.clients.len(),
+                "{search} took {request_count} requests"
+            );
+            Ok(())
+        })
+        .await?;
+    }
+    let ids = search_on(
+        writer,
+        json!({"exact": true, "filter": {"org": {"$in": ["new", "large", "small-1"]}}}),
+    )
+    .await?;
+    assert_eq!(ids, [0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4]);
     Ok(())
 }

@@ -75,8 +75,10 @@ struct ShardSettings {
 struct LayoutStatus {
     layout: Timestamp,
     shard_count: u32,
-    /// The other collections are placed by hash.
+    /// The collections that are placed by neighborhood. Those in neither list are placed by hash.
     neighborhood_collections: Vec<String>,
+    /// The collections that are placed by tenant.
+    tenant_collections: Vec<String>,
     shards: Vec<ShardUsage>,
 }
 
@@ -149,7 +151,8 @@ fn describe_layout(
     LayoutStatus {
         layout: Timestamp(layout.id),
         shard_count: layout.shard_count,
-        neighborhood_collections: topology.list_neighborhood_collections(layout),
+        neighborhood_collections: topology.list_trained_collections(layout, false),
+        tenant_collections: topology.list_trained_collections(layout, true),
         shards: shards.collect(),
     }
 }

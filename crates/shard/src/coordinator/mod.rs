@@ -120,8 +120,8 @@ impl<'a> Search<'a> {
             vector: self.query.vector,
             k: self.query.k,
             filter: self.query.filter,
-            // The samples of other searches do not tell which shards have the rows of a tenant.
-            is_exact: self.query.is_exact || !self.tenant.is_empty(),
+            tenant: self.tenant,
+            is_exact: self.query.is_exact,
         }
     }
 }

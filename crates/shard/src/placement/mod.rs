@@ -8,10 +8,13 @@
 //!
 //! Where training shows a gain and the memory allows it, a row near a boundary is also stored in up
 //! to two adjacent shards, as an overlap row. A search returns it once.
+//!
+//! A collection with tenants is placed [by tenant](tenants) instead.
 
 #[cfg(test)]
 mod golden_tests;
 mod packing;
+mod tenants;
 #[cfg(test)]
 pub(crate) mod tests;
 mod training;
@@ -19,10 +22,11 @@ mod training;
 use serde::{Deserialize, Serialize, Serializer};
 use tidegate_core::RowKey;
 use tidegate_placement::{HubDetector, Neighborhoods, RowShards, ShardDistance, hash_id};
-use tidegate_store::TableView;
 use tidegate_store::disk::try_background_read;
+use tidegate_store::{Slot, TableView};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::tenants::TenantShards;
 pub(crate) use self::training::{MAX_OVERLAP_FACTOR, count_sample_rows};
 use crate::{LayoutChoices, PlacementPolicy};
 
@@ -42,29 +46,34 @@ const MAX_ERROR_GROWTH: f32 = 1.15;
 
 /// The function from one collection's rows to shards.
 #[derive(Debug, Deserialize)]
-#[serde(from = "StoredPlacement<Box<Neighborhoods>, HubDetector>")]
+#[serde(from = "StoredPlacement<Box<Neighborhoods>, HubDetector, TenantShards>")]
 pub enum Placement {
     /// By hash of the id. A row never moves, and a search asks every shard.
     Hash,
     /// By the cells near the vector. A search asks the shards near the query.
     Neighborhood(Box<Neighborhoods>),
+    /// By the tenant in the id. A row never moves, and a tenant's search asks only its shards.
+    Tenant(TenantShards),
 }
 
 /// The variant order is part of the stored format.
 #[derive(Serialize, Deserialize)]
-enum StoredPlacement<N, H> {
+enum StoredPlacement<N, H, T> {
     Hash,
     Disjoint(N),
     /// Needs cluster version 2.
     Overlapping(N, ShardDistance),
     /// Needs cluster version 4.
     WithHubs(N, Option<ShardDistance>, H),
+    /// Needs cluster version 5, as its collection does.
+    Tenant(T),
 }
 
-impl From<StoredPlacement<Box<Neighborhoods>, HubDetector>> for Placement {
-    fn from(stored: StoredPlacement<Box<Neighborhoods>, HubDetector>) -> Self {
+impl From<StoredPlacement<Box<Neighborhoods>, HubDetector, TenantShards>> for Placement {
+    fn from(stored: StoredPlacement<Box<Neighborhoods>, HubDetector, TenantShards>) -> Self {
         let (mut neighborhoods, overlap, hub_detector) = match stored {
             StoredPlacement::Hash => return Self::Hash,
+            StoredPlacement::Tenant(tenants) => return Self::Tenant(tenants),
             StoredPlacement::Disjoint(neighborhoods) => (neighborhoods, None, None),
             StoredPlacement::Overlapping(neighborhoods, overlap) => {
                 (neighborhoods, Some(overlap), None)
@@ -82,6 +91,7 @@ impl Serialize for Placement {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
             Self::Hash => StoredPlacement::Hash,
+            Self::Tenant(tenants) => StoredPlacement::Tenant(tenants),
             Self::Neighborhood(neighborhoods) => {
                 match (neighborhoods.overlap, &neighborhoods.hub_detector) {
                     (None, None) => StoredPlacement::Disjoint(neighborhoods),
@@ -101,6 +111,13 @@ impl Placement {
     pub(crate) fn train(table: TableView<'_>, choices: &LayoutChoices) -> Option<Self> {
         let shard_count = choices.shard_count;
         let min_row_count = count_min_training_rows(choices.policy, shard_count)?;
+        if let Some(attribute) = &table.get_collection().tenant_attribute {
+            let stored_ids = table
+                .read_rows(iterate_random_slots(table))
+                .map(|(_, row)| row.id);
+            return (table.get_row_count() as u64 >= min_row_count)
+                .then(|| Self::Tenant(TenantShards::train(attribute, stored_ids, shard_count)));
+        }
         let settings = table.get_collection().settings;
         let row_limit = count_sample_rows(shard_count)
             .min(MAX_SAMPLE_BYTES / size_of::<f32>() / settings.dimension);
@@ -145,7 +162,7 @@ impl Placement {
 
     /// Returns whether an overwrite can move a row to another shard.
     pub fn depends_on_vector(&self) -> bool {
-        !matches!(self, Self::Hash)
+        matches!(self, Self::Neighborhood(_))
     }
 
     /// Returns whether it was trained before cluster version 4, so that searches can miss hubs.
@@ -166,6 +183,7 @@ impl Placement {
     ) -> RowShards {
         match self {
             Self::Hash => RowShards::new(hash_id(id, shard_count)),
+            Self::Tenant(tenants) => RowShards::new(tenants.assign_row(id, shard_count)),
             Self::Neighborhood(neighborhoods) => {
                 neighborhoods.assign_row(id, read_vector().as_ref(), shard_count)
             }
@@ -200,17 +218,19 @@ pub(crate) fn count_min_training_rows(policy: PlacementPolicy, shard_count: u32)
     }
 }
 
+fn iterate_random_slots(table: TableView<'_>) -> impl Iterator<Item = Slot> {
+    let start = RowKey(xxh3_64_with_seed(&[], table.get_timestamp().0));
+    let wrapped_rows = table
+        .scan_by_key(RowKey(0))
+        .take_while(move |row| row.0 < start);
+    (table.scan_by_key(start).chain(wrapped_rows)).map(|row| row.1)
+}
+
 /// Returns the vectors of up to `row_limit` random rows, in random order. It skips damaged vectors.
 fn read_sample(table: TableView<'_>, row_limit: usize) -> Vec<f32> {
-    let start = RowKey(xxh3_64_with_seed(&[], table.get_timestamp().0));
-    let wrapped_rows = table.scan_by_key(RowKey(0)).take_while(|row| row.0 < start);
-    let slots = table
-        .scan_by_key(start)
-        .chain(wrapped_rows)
-        .map(|row| row.1);
     let dimension = table.get_collection().settings.dimension;
     let mut sample = Vec::with_capacity(row_limit.min(table.get_row_count()) * dimension);
-    let rows = table.read_rows_with_vectors(slots);
+    let rows = table.read_rows_with_vectors(iterate_random_slots(table));
     let vectors = rows.filter_map(|(_, row)| try_background_read(|| row.vector.read()).ok());
     for vector in vectors.take(row_limit) {
         sample.extend_from_slice(&vector);

@@ -71,8 +71,8 @@ impl ShardMap {
             Some(active)
                 if (active.shard_count, active.rebalance_count)
                     == (layout.shard_count, layout.rebalance_count)
-                    && !active.has_neighborhoods()
-                    && !layout.has_neighborhoods() =>
+                    && !active.has_trained_placements()
+                    && !layout.has_trained_placements() =>
             {
                 active.placement = layout.placement;
                 active.trained_collections = layout.trained_collections;
@@ -96,9 +96,9 @@ impl ShardMap {
 }
 
 impl LayoutSummary {
-    fn has_neighborhoods(&self) -> bool {
+    fn has_trained_placements(&self) -> bool {
         let mut collections = self.trained_collections.values();
-        collections.any(|collection| collection.is_neighborhood)
+        collections.any(|collection| collection.has_trained_placement)
     }
 }
 
@@ -314,10 +314,10 @@ impl Round<'_> {
         let largest_count = shard_sizes.clone().max().unwrap_or(0);
         // With overlap the shards have more rows than the collections.
         let mean_count = row_count.max(shard_sizes.sum()) as f64 / f64::from(active.shard_count);
-        let has_excess_overlap = active.has_neighborhoods()
+        let has_excess_overlap = active.has_trained_placements()
             && is_imbalanced(mean_count, row_count as f64 / f64::from(active.shard_count));
         let is_imbalanced =
-            active.has_neighborhoods() && is_imbalanced(largest_count as f64, mean_count);
+            active.has_trained_placements() && is_imbalanced(largest_count as f64, mean_count);
         let (reason, min_lifetime) = if grown_count.is_some() {
             (GROWTH_REASON, Duration::ZERO)
         } else if is_imbalanced {

@@ -221,7 +221,7 @@ impl Cluster {
         let trained_collections = self.observation.collections.iter().map(|collection| {
             let trained = crate::TrainedCollection {
                 row_count: collection.row_count,
-                is_neighborhood: true,
+                has_trained_placement: true,
             };
             (collection.id, trained)
         });

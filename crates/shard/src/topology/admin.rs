@@ -60,14 +60,21 @@ impl Topology {
         }
     }
 
-    /// Returns the names of the collections that `layout` places by neighborhood.
-    pub fn list_neighborhood_collections(&self, layout: &LayoutSummary) -> Vec<String> {
+    /// Returns the names of the collections that `layout` places by tenant if `has_tenants`, and
+    /// otherwise by neighborhood.
+    pub fn list_trained_collections(
+        &self,
+        layout: &LayoutSummary,
+        has_tenants: bool,
+    ) -> Vec<String> {
         let snapshot = self.shared.store.pin_latest();
         layout
             .trained_collections
             .iter()
-            .filter(|(_, trained)| trained.is_neighborhood)
-            .filter_map(|(&id, _)| Some(snapshot.get_table(id)?.get_collection().name.clone()))
+            .filter(|(_, trained)| trained.has_trained_placement)
+            .filter_map(|(&id, _)| Some(snapshot.get_table(id)?.get_collection()))
+            .filter(|collection| collection.has_tenants() == has_tenants)
+            .map(|collection| collection.name.clone())
             .collect()
     }
 

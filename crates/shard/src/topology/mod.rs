@@ -247,7 +247,7 @@ impl Topology {
             shard_count: layout.get_shard_count(),
             neighborhoods: match collection.map(|id| layout.get_placement(id)) {
                 Some(Placement::Neighborhood(neighborhoods)) => neighborhoods.encode(),
-                Some(Placement::Hash) | None => Vec::new(),
+                Some(Placement::Hash | Placement::Tenant(_)) | None => Vec::new(),
             },
         }
     }

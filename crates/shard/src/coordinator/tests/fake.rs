@@ -342,7 +342,7 @@ impl Cluster {
             &snapshot,
             LayoutChoices::new(shard_count, PlacementPolicy::Neighborhood),
         );
-        assert!(trained[&collection].is_neighborhood);
+        assert!(trained[&collection].has_trained_placement);
         Self::start(layout, collection)
     }
 

@@ -102,7 +102,7 @@ impl Fixture {
             &snapshot,
             LayoutChoices::new(SHARD_COUNT, PlacementPolicy::Neighborhood),
         );
-        assert!(trained[&collection].is_neighborhood);
+        assert!(trained[&collection].has_trained_placement);
         let decoded = Layout::decode(&layout.encode()).unwrap();
         let row_shards = assign_rows(&layout, collection, &rows);
         assert_eq!(row_shards, assign_rows(&decoded, collection, &rows));
@@ -135,6 +135,7 @@ impl Fixture {
                 .collect();
             ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
             let mut probe = self.prober.start_probe(ProbeQuery {
+                tenant: "",
                 collection: self.collection,
                 vector,
                 k: self.k,
@@ -331,6 +332,7 @@ fn duplicates_are_spread_over_shards_and_all_of_them_are_asked() {
         let fixture = Fixture::train(Metric::Cosine, rows);
         assert_balanced(&fixture.row_shards);
         let mut probe = fixture.prober.start_probe(ProbeQuery {
+            tenant: "",
             collection: fixture.collection,
             vector: &duplicate,
             k: K,
@@ -475,7 +477,7 @@ fn every_large_collection_counts_as_trained_even_if_it_is_hashed() {
     let (_, trained) = Layout::train(&snapshot, LayoutChoices::new(2, PlacementPolicy::Auto));
     let kinds = trained
         .values()
-        .map(|collection| collection.is_neighborhood);
+        .map(|collection| collection.has_trained_placement);
     assert_eq!(Vec::from_iter(kinds), [false; 2]);
 }
 
