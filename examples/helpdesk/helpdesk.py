@@ -1,7 +1,8 @@
 """A help desk in which an agent saves, edits and deletes notes and searches for similar tickets.
 
 Each sentence of a ticket is one row. A search ranks the rows by meaning and by words, so that it
-finds an order number too, and returns the best row of each ticket.
+finds an order number too, and returns the best row of each ticket. Each company that uses the
+help desk is a tenant, with its own ticket numbers.
 
 Each command is a new process, like a request to a new web server. The session token is kept in a
 file, as a web application would keep it in its session store.
@@ -19,7 +20,7 @@ from embedding import DIMENSION, Embedder
 
 import tidegate
 
-COLLECTION = "helpdesk-sentences"
+COLLECTION = "helpdesk"
 TICKETS_PATH = Path(__file__).with_name("tickets.jsonl")
 
 
@@ -33,10 +34,11 @@ def split_ticket(id: str, text: str, team: str) -> dict[str, dict[str, Any]]:
 
 
 class HelpDesk:
-    """The operations of one agent."""
+    """The operations of one agent, who works for the company `tenant`."""
 
-    def __init__(self, session: tidegate.Session) -> None:
+    def __init__(self, session: tidegate.Session, tenant: str) -> None:
         self._session = session
+        self._tenant = tenant
         self._embedder = Embedder()
 
     def load_tickets(self) -> None:
@@ -44,8 +46,12 @@ class HelpDesk:
         tickets = [json.loads(line) for line in TICKETS_PATH.read_text().splitlines()]
         rows = {id: row for ticket in tickets for id, row in split_ticket(**ticket).items()}
         vectors = self._embedder.embed_texts([row["text"] for row in rows.values()])
-        self._session.create_collection(COLLECTION, DIMENSION, text_attributes=["text"])
-        self._session.bulk_load(COLLECTION, list(rows), vectors, list(rows.values()))
+        self._session.create_collection(
+            COLLECTION, DIMENSION, text_attributes=["text"], tenant_attribute="company"
+        )
+        self._session.bulk_load(
+            COLLECTION, list(rows), vectors, list(rows.values()), tenant=self._tenant
+        )
         print(f"loaded {len(tickets)} tickets")
 
     def save_note(self, id: str, text: str, team: str, node_id: str | None = None) -> None:
@@ -54,6 +60,7 @@ class HelpDesk:
         options: tidegate.WriteOptions = {"node_id": node_id} if node_id else {}
         result = self._session.write(
             COLLECTION,
+            tenant=self._tenant,
             delete_filter={"ticket": id},
             ids=list(rows),
             vectors=self._embedder.embed_texts([row["text"] for row in rows.values()]),
@@ -64,7 +71,7 @@ class HelpDesk:
 
     def delete_note(self, id: str) -> None:
         """Delete a note."""
-        result = self._session.delete(COLLECTION, filter={"ticket": id})
+        result = self._session.delete(COLLECTION, filter={"ticket": id}, tenant=self._tenant)
         print(f"deleted {id} at {result.commit_timestamp}")
 
     def search_tickets(
@@ -81,6 +88,7 @@ class HelpDesk:
             COLLECTION,
             None if mode == "text" else self._embedder.embed_texts([text])[0],
             k,
+            tenant=self._tenant,
             text=None if mode == "vector" else text,
             filter={"team": team} if team else None,
             group_by="ticket",
@@ -123,6 +131,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", default="http://127.0.0.1:7420", help="any node of the cluster")
     parser.add_argument("--token-file", type=Path, default=Path(".helpdesk-token"))
+    parser.add_argument("--tenant", default="acme", help="the company that owns the tickets")
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("tour", help="load the sample tickets, then save, edit and delete a note")
     commands.add_parser("load", help="load the sample tickets")
@@ -167,7 +176,7 @@ def run_command(arguments: argparse.Namespace, client: tidegate.Client) -> None:
     previous_token = read_token(token_path)
     is_continued = bool(previous_token) and arguments.command not in ("tour", "load")
     session = client.create_session(previous_token if is_continued else None)
-    desk = HelpDesk(session)
+    desk = HelpDesk(session, arguments.tenant)
     match arguments.command:
         case "tour":
             run_tour(desk, client)

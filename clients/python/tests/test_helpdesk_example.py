@@ -20,5 +20,8 @@ def test_note_is_saved_edited_and_deleted(cluster: RunningCluster, tmp_path: Pat
     run_command("save", "T-900", "The parrot chewed through the router's power cable")
     assert "T-900" in run_command("search", "bird damaged a wire", "-k", "1")
     assert "T-025" in run_command("search", "70655", "--mode", "text")
+    run_command("--tenant=globex", "save", "T-900", "The invoice has a wrong address")
+    assert "parrot" not in run_command("--tenant=globex", "search", "bird damaged a wire")
     run_command("delete", "T-900")
+    assert "T-900" in run_command("--tenant=globex", "search", "invoice")
     assert "T-900" not in run_command("search", "bird damaged a wire")

@@ -26,7 +26,7 @@ def test_command_keeps_a_newer_token_of_its_cluster(
     helpdesk = importlib.import_module("helpdesk")
     token_path = tmp_path / "token"
 
-    def create_desk_during_another_command(session: Session) -> MagicMock:
+    def create_desk_during_another_command(session: Session, _tenant: str) -> MagicMock:
         session.merge_token(_encode_token(_Token(7, 0, 10, [])))
         token_path.write_text(_encode_token(_Token(other_cluster_id, 0, 20, [])))
         return MagicMock()
@@ -45,7 +45,7 @@ def test_new_session_replaces_a_token_of_an_earlier_epoch(
     token_path, expected = tmp_path / "token", _encode_token(_Token(7, 1, 30, []))
     token_path.write_text(_encode_token(_Token(7, 0, 20, [])))
 
-    def create_desk(session: Session) -> MagicMock:
+    def create_desk(session: Session, _tenant: str) -> MagicMock:
         session.merge_token(expected)
         return MagicMock()
 

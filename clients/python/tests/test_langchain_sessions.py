@@ -50,8 +50,8 @@ async def test_method_uses_or_refuses_each_keyword_argument(
             return await getattr(store, f"a{name}")(*ARGUMENTS_BY_METHOD[name], **kwargs)
         return getattr(store, name)(*ARGUMENTS_BY_METHOD[name], **kwargs)
 
-    with pytest.raises(TypeError, match="tenant"):
-        await call_method(tenant="acme")
+    with pytest.raises(TypeError, match="namespace"):
+        await call_method(namespace="acme")
     with pytest.raises(TypeError, match="AsyncSession"):
         await call_method(session=client.create_async_session())
     # Any use of the store's session raises `AttributeError`.
@@ -67,8 +67,8 @@ async def test_retriever_uses_or_refuses_each_keyword_argument(store: TidegateVe
     expected = [Document("refund", id="a")]
     assert store.as_retriever(k=1, session=session, tags=["tag"]).invoke("refund") == expected
     assert await store.as_retriever(k=1).ainvoke("refund", session=session) == expected
-    with pytest.raises(TypeError, match="tenant"):
-        store.as_retriever(tenant="acme", session=session).invoke("refund")
+    with pytest.raises(TypeError, match="namespace"):
+        store.as_retriever(namespace="acme", session=session).invoke("refund")
     with pytest.raises(TypeError, match="'k'"):
         store.as_retriever(k=1, search_kwargs={"k": 2})
 
@@ -96,8 +96,8 @@ async def test_none_keeps_the_session_and_the_filter_of_a_retriever(
 
 
 def test_delete_without_ids_checks_its_arguments(store: TidegateVectorStore) -> None:
-    with pytest.raises(TypeError, match="tenant"):
-        store.delete([], tenant="acme")
+    with pytest.raises(TypeError, match="namespace"):
+        store.delete([], namespace="acme")
     with pytest.raises(TidegateError, match="FAILED_PRECONDITION"):
         store.delete([], conditions={"a": 1})
 

@@ -6,6 +6,7 @@ import type { RequestKind } from "./routing.js";
 import type {
   Attributes,
   BatchSearchResult,
+  CollectionDescription,
   Hit,
   Projection,
   Query,
@@ -44,11 +45,24 @@ type GetResult<R> = ReadResult & { rows: R[] };
 export class Collection<A extends object = Attributes> {
   readonly #executor: Executor;
   readonly #path: string;
+  readonly #tenant: string | undefined;
 
   /** @internal */
-  constructor(executor: Executor, path: string) {
+  constructor(executor: Executor, path: string, tenant?: string) {
     this.#executor = executor;
     this.#path = path;
+    this.#tenant = tenant;
+  }
+
+  /** Returns a handle for the rows of one tenant. Its upserts need not have the `tenantAttribute`. */
+  withTenant(tenant: string): Collection<A> {
+    // Without a tenant, a request would cover all of them.
+    if (typeof tenant !== "string" || !tenant) {
+      throw createArgumentError(
+        `tenant must be a string that is not empty, got ${JSON.stringify(tenant)}`,
+      );
+    }
+    return new Collection(this.#executor, this.#path, tenant);
   }
 
   /** Applies any mix of upserts, updates and deletes atomically. */
@@ -93,6 +107,12 @@ export class Collection<A extends object = Attributes> {
     if (unknownName) throw createArgumentError(`bulkLoad takes no option ${unknownName}`);
     // A write refuses a repeated id, so the last row of each id replaces the earlier ones.
     const batch = new Map<string, EncodedJson>();
+    // Rows of different tenants can have one id. The first repeat therefore reads the settings.
+    let settings: CollectionDescription | undefined;
+    const createKey = ({ id, attributes }: Upsert<A>): string =>
+      settings?.tenantAttribute
+        ? JSON.stringify([id, (attributes as Attributes | undefined)?.[settings.tenantAttribute]])
+        : id;
     let batchLength = 0;
     let rowCount = 0;
     const writeBatch = async (): Promise<void> => {
@@ -108,7 +128,14 @@ export class Collection<A extends object = Attributes> {
     for await (const row of rows) {
       signal?.throwIfAborted();
       const text = encodeFields(row, `rows[${rowCount++}]`);
-      batch.set(row.id, new EncodedJson(text));
+      if (!settings && !this.#tenant && batch.has(row.id)) {
+        settings = await this.#executor.executeRequest<CollectionDescription>(
+          { kind: "read", method: "GET", path: this.#path },
+          { consistency: "strong", timeoutMs, signal, nodeId },
+        );
+        if (settings.tenantAttribute) await writeBatch();
+      }
+      batch.set(createKey(row), new EncodedJson(text));
       batchLength += text.length;
       if (batch.size === MAX_BATCH_ROWS || batchLength >= MAX_BATCH_LENGTH) await writeBatch();
     }
@@ -192,7 +219,7 @@ export class Collection<A extends object = Attributes> {
   #postRequest<T>(kind: RequestKind, operation: string, fields: object): Promise<T> {
     return this.#executor.executeRequest(
       { kind, method: "POST", path: `${this.#path}/${operation}` },
-      fields,
+      this.#tenant ? { ...fields, tenant: this.#tenant } : fields,
     );
   }
 }

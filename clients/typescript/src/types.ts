@@ -64,6 +64,8 @@ export interface RowWriteOptions extends WriteOptions {
 export interface Condition {
   /** The row's collection. The default is that of the write. */
   collection?: string | undefined;
+  /** The row's tenant. The default is that of the write. */
+  tenant?: string | undefined;
   id: string;
   /** The row's current `commitTimestamp`, or `"0"` if the row must be absent. */
   commitTimestamp: Timestamp;
@@ -76,6 +78,8 @@ export interface CollectionSettings {
   vectorType?: VectorType | undefined;
   /** The attributes that the text index covers. */
   textAttributes?: readonly string[] | undefined;
+  /** The attribute that has each row's tenant. Ids are then unique within a tenant. */
+  tenantAttribute?: string | null | undefined;
 }
 
 export interface CollectionDescription extends CollectionSettings {
@@ -186,6 +190,8 @@ export interface Scan<A = Attributes> extends Projection<A> {
 
 export interface Hit<A = Attributes> {
   id: string;
+  /** Present if the collection has a `tenantAttribute`. */
+  tenant?: string;
   score: number;
   /** In a hybrid search, whose `score` is fused, the `score` without the text. */
   vectorScore?: number;
@@ -197,6 +203,8 @@ export interface Hit<A = Attributes> {
 
 export interface Row<A = Attributes> {
   id: string;
+  /** Present if the collection has a `tenantAttribute`. */
+  tenant?: string;
   /** Each component is the shortest decimal of the stored float32. */
   vector: number[];
   commitTimestamp: Timestamp;

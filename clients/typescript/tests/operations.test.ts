@@ -40,6 +40,29 @@ after(() => Promise.all([cluster.stop(), shardedCluster.stop()]));
 for (const topology of ["unsharded", "sharded"]) {
   const getCluster = (): TestCluster => (topology === "sharded" ? shardedCluster : cluster);
 
+  test(`tenants have their own ids (${topology})`, async () => {
+    const session = new Client(getCluster().urls[0]).createSession();
+    const settings = { dimension: 1, metric: "l2", tenantAttribute: "org" } as const;
+    await session.createCollection("tenants", settings, LONG_TIMEOUT);
+    assert.equal((await session.getCollection("tenants", LONG_TIMEOUT)).tenantAttribute, "org");
+    const all = session.openCollection("tenants");
+    await all.bulkLoad(
+      ["a", "b", "c", "c"].map((org, value) => ({ id: "1", vector: [value], attributes: { org } })),
+    );
+    const own = all.withTenant("b");
+    await own.upsert([{ id: "2", vector: [9] }], LONG_TIMEOUT);
+    await all.withTenant("a").delete({ ids: ["2"] }, LONG_TIMEOUT);
+    const { hits } = await all.search({ vector: [0], k: 9 }, LONG_TIMEOUT);
+    assert.deepEqual(
+      hits.map(({ tenant, id, score }) => `${tenant}/${id}=${score}`),
+      ["a/1=0", "b/1=1", "c/1=3", "b/2=9"],
+    );
+    assert.deepEqual(listIds((await own.search({ id: "1", k: 9 }, LONG_TIMEOUT)).hits), ["2"]);
+    assert.deepEqual((await own.get(["2"], LONG_TIMEOUT)).rows[0]?.attributes, { org: "b" });
+    assert.equal((await own.count({}, LONG_TIMEOUT)).count, 2);
+    assert.throws(() => all.withTenant(undefined as unknown as string), /tenant must be a string/);
+  });
+
   test(`groups, attribute lists, aliases and their conditions work (${topology})`, async () => {
     const session = new Client(getCluster().urls[0]).createSession();
     await session.createCollection("grouped", { dimension: 2, metric: "l2" }, LONG_TIMEOUT);

@@ -14,7 +14,7 @@ from tidegate._errors import ErrorCode, TidegateError, create_argument_error
 from tidegate._fork import register_child_handler
 from tidegate._json import encode_attribute_rows
 from tidegate._task import Context, Done, Task
-from tidegate._types import Attributes, RowId, WriteResult
+from tidegate._types import Attributes, RowId, Tenant, WriteResult
 from tidegate._writes import create_write_call
 
 BATCH_BYTES = 1 << 20
@@ -128,6 +128,7 @@ def bulk_load(
     vectors: ArrayLike,
     attributes: Sequence[Attributes | None] | None = None,
     *,
+    tenant: Tenant = ...,
     progress: bool | None = None,
     batch_timeout_ms: int = 60_000,
 ) -> Task[WriteResult]:
@@ -141,6 +142,7 @@ def bulk_load(
         ids: Distinct ids.
         vectors: One row for each id.
         attributes: One JSON object or `None` for each id.
+        tenant: The tenant of all rows. Without it, each row has the `tenant_attribute`, if any.
         progress: Whether to show a progress bar. By default it is shown on a terminal.
         batch_timeout_ms: How long a batch is retried, for example while the indexes catch up.
     """
@@ -164,7 +166,9 @@ def bulk_load(
             upserts = zip(
                 id_list[start:end], encoding.encode_vectors(matrix[start:end]), texts, strict=True
             )
-            _, call = create_write_call(collection, upserts, {"timeout_ms": batch_timeout_ms})
+            _, call = create_write_call(
+                collection, tenant, upserts, {"timeout_ms": batch_timeout_ms}
+            )
             yield range(start, end), call
             start = end
 

@@ -48,6 +48,8 @@ _NODE_LOCAL_CODES = RETRYABLE_CODES | {
 _uncertain_request_ids: deque[str] = deque(maxlen=100_000)
 """The latest writes for which any client of this process raised `OUTCOME_UNKNOWN`."""
 
+_TENANT_OPERATIONS = ("search", "batch_search", "get", "count", "scan", "write")
+
 T = TypeVar("T")
 
 
@@ -73,7 +75,10 @@ def _is_version_4_search(search: messages.SearchRequest | messages.Query) -> boo
 
 def _get_required_version(request: messages.Request) -> int:
     """Return the cluster version below which a node would ignore a field of `request`."""
-    match kind := request.WhichOneof("body"):
+    kind = request.WhichOneof("body")
+    if kind in _TENANT_OPERATIONS and getattr(request, kind).tenant:
+        return 5
+    match kind:
         case "search":
             if request.search.HasField("min_vector_score"):
                 return 5
@@ -93,6 +98,8 @@ def _get_required_version(request: messages.Request) -> int:
                 return 5
             requires_version_4 = any(condition.collection for condition in request.write.conditions)
         case _:
+            if request.create_collection.tenant_attribute:
+                return 5
             requires_version_4 = bool(
                 kind in ("update_collection", "set_alias", "delete_alias")
                 or kind in ("create_key", "delete_key", "list_keys")

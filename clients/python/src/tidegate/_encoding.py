@@ -13,7 +13,16 @@ from numpy.typing import ArrayLike, NDArray
 from tidegate import _messages_pb2 as messages
 from tidegate._errors import create_argument_error
 from tidegate._json import decode_attributes
-from tidegate._types import Attributes, Collection, Hit, ReadOptions, Row, RowId, WriteOptions
+from tidegate._types import (
+    Attributes,
+    Collection,
+    Hit,
+    ReadOptions,
+    Row,
+    RowId,
+    Tenant,
+    WriteOptions,
+)
 
 _DEFAULT_READ_TIMEOUT_MS = 1000
 _DEFAULT_WRITE_TIMEOUT_MS = 5000
@@ -92,6 +101,16 @@ def convert_ids(name: str, ids: Iterable[RowId]) -> list[str]:
                 f"{name} must be strings, integers or UUIDs, got {value_type.__name__}"
             )
     return list(map(str, values))
+
+
+def convert_tenant(tenant: Tenant) -> str:
+    """Return the field `tenant`. An unset variable is refused, since it would cover all."""
+    if tenant is ...:
+        return ""
+    [text] = convert_ids("tenant", [tenant])
+    if not text:
+        raise create_argument_error("tenant must not be empty")
+    return text
 
 
 def convert_strings(name: str, strings: Iterable[str]) -> list[str]:
@@ -183,15 +202,17 @@ def _create_uuid7(marker: int = _GENERATED_ID_MARKER) -> str:
 
 def decode_hits(hits: Sequence[messages.Hit]) -> list[Hit]:
     """Return the hits of one search."""
-    if hits and hits[0].HasField("vector_score"):
+    is_hybrid = bool(hits) and hits[0].HasField("vector_score")
+    if is_hybrid or (hits and hits[0].tenant):
         return [
             Hit(
                 hit.id,
                 hit.score,
                 hit.commit_timestamp,
                 decode_attributes(hit.attributes),
-                hit.vector_score,
-                hit.text_score,
+                hit.vector_score if is_hybrid else None,
+                hit.text_score if is_hybrid else None,
+                hit.tenant or None,
             )
             for hit in hits
         ]
@@ -209,6 +230,7 @@ def decode_rows(rows: Iterable[messages.Row]) -> list[Row]:
             np.frombuffer(row.vector, _FLOAT32),
             row.commit_timestamp,
             decode_attributes(row.attributes),
+            row.tenant or None,
         )
         for row in rows
     ]
@@ -224,4 +246,5 @@ def decode_collection(message: messages.Collection) -> Collection:
         tuple(message.text_attributes),
         "float16" if message.vector_type == "float16" else "float32",
         tuple(message.aliases),
+        message.tenant_attribute or None,
     )

@@ -22,6 +22,7 @@ from tidegate._types import (
     RowId,
     ScanResult,
     SearchResult,
+    Tenant,
 )
 
 T = TypeVar("T")
@@ -115,6 +116,7 @@ def search(
     min_vector_score: float | None = None,
     group_by: str | None = None,
     group_size: int | None = None,
+    tenant: Tenant = ...,
     **options: Unpack[ReadOptions],
 ) -> Call[SearchResult]:
     """Return the `k` rows nearest to `vector`, or to the stored row `id` without that row.
@@ -134,10 +136,13 @@ def search(
         min_vector_score: The same limit for the `vector_score`, if `text` and a vector both rank.
         group_by: An attribute. `k` then counts its values, and a row without it is its own group.
         group_size: The most hits for each value. The default is 1.
+        tenant: In a collection with a `tenant_attribute`, the tenant. The default is that of the
+            key's scope, or else all.
         options: See `ReadOptions`.
     """
     frame = messages.RequestFrame()
     request = frame.requests.add().search
+    request.tenant = encoding.convert_tenant(tenant)
     request.collection = collection
     if vector is not None:
         [request.vector] = encoding.encode_vectors(
@@ -188,11 +193,13 @@ def search_batch(
     min_vector_score: float | None = None,
     group_by: str | None = None,
     group_size: int | None = None,
+    tenant: Tenant = ...,
     **options: Unpack[ReadOptions],
 ) -> Call[BatchSearchResult]:
     """Run `search` for up to 256 `vectors`, `texts` or pairs of them, all at one watermark."""
     frame = messages.RequestFrame()
     request = frame.requests.add().batch_search
+    request.tenant = encoding.convert_tenant(tenant)
     request.collection = collection
     filter_text = encode_filter("filter", filter)
     attribute_names = _convert_attribute_names(include_attributes)
@@ -218,11 +225,13 @@ def get(
     ids: Iterable[RowId],
     *,
     include_attributes: bool | Iterable[str] = True,
+    tenant: Tenant = ...,
     **options: Unpack[ReadOptions],
 ) -> Call[GetResult]:
     """Return up to 10,000 rows by id, leaving out absent ones."""
     frame = messages.RequestFrame()
     request = frame.requests.add().get
+    request.tenant = encoding.convert_tenant(tenant)
     request.collection = collection
     request.ids.extend(encoding.convert_ids("ids", ids))
     _set_attribute_names(request, _convert_attribute_names(include_attributes))
@@ -234,11 +243,16 @@ def get(
 
 
 def count(
-    collection: str, filter: Filter | None = None, **options: Unpack[ReadOptions]
+    collection: str,
+    filter: Filter | None = None,
+    *,
+    tenant: Tenant = ...,
+    **options: Unpack[ReadOptions],
 ) -> Call[CountResult]:
     """Return the number of rows that match `filter`."""
     frame = messages.RequestFrame()
     request = frame.requests.add().count
+    request.tenant = encoding.convert_tenant(tenant)
     request.collection, request.filter = collection, encode_filter("filter", filter)
 
     def create_result(response: messages.Response, watermark: int, node_id: str) -> CountResult:
@@ -255,11 +269,13 @@ def scan(
     cursor: str | None = None,
     include_vectors: bool = True,
     include_attributes: bool | Iterable[str] = True,
+    tenant: Tenant = ...,
     **options: Unpack[ReadOptions],
 ) -> Call[ScanResult]:
     """Return one page of up to `limit` matching rows. Pass its `next_cursor` to get the next."""
     frame = messages.RequestFrame()
     request = frame.requests.add().scan
+    request.tenant = encoding.convert_tenant(tenant)
     request.collection, request.filter = collection, encode_filter("filter", filter)
     request.limit, request.cursor = encoding.convert_unsigned("limit", limit), cursor or ""
     request.include_vectors = include_vectors

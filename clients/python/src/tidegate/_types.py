@@ -3,6 +3,7 @@
 import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass
+from types import EllipsisType
 from typing import Any, Literal, TypeAlias, TypedDict
 
 import numpy as np
@@ -14,6 +15,8 @@ Filter: TypeAlias = Mapping[str, Any]
 """A condition on attributes, such as `{"team": "billing", "created": {"$gte": 17}}`."""
 RowId: TypeAlias = str | int | uuid.UUID
 """An id, which is stored as its `str`."""
+Tenant: TypeAlias = RowId | EllipsisType
+"""A tenant, as its `str`. The default `...` selects none, and `None` is refused."""
 Conditions: TypeAlias = (
     Mapping[str, int] | Mapping[tuple[str, str], int] | Mapping[str | tuple[str, str], int]
 )
@@ -70,6 +73,7 @@ class Collection:
     text_attributes: tuple[str, ...] = ()
     vector_type: VectorType = "float32"
     aliases: tuple[str, ...] = ()
+    tenant_attribute: str | None = None
 
 
 class KeyLimits(TypedDict, total=False):
@@ -102,6 +106,8 @@ class Hit:
     """In a hybrid search, whose `score` is fused, the `score` without the text."""
     text_score: float | None = None
     """In a hybrid search, the BM25 score."""
+    tenant: str | None = None
+    """`None` unless the collection has a `tenant_attribute`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -112,6 +118,8 @@ class Row:
     vector: NDArray[np.float32]
     commit_timestamp: int
     attributes: dict[str, Any]
+    tenant: str | None = None
+    """`None` unless the collection has a `tenant_attribute`."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,6 +18,7 @@ from tidegate._types import (
     IndexKind,
     Metric,
     RowId,
+    Tenant,
     VectorType,
     WriteOptions,
     WriteResult,
@@ -39,12 +40,15 @@ def _create_call(
 
 
 def create_write_call(
-    collection: str, upserts: Iterable[tuple[str, bytes, bytes]], options: WriteOptions
+    collection: str,
+    tenant: Tenant,
+    upserts: Iterable[tuple[str, bytes, bytes]],
+    options: WriteOptions,
 ) -> tuple[messages.WriteRequest, Call[WriteResult]]:
     """Return a request with encoded `upserts`, to which more can be added, and its task."""
     frame = messages.RequestFrame()
     request = frame.requests.add().write
-    request.collection = collection
+    request.collection, request.tenant = collection, encoding.convert_tenant(tenant)
     add_upsert = request.upserts.add
     for id, vector, attributes in upserts:
         add_upsert(id=id, vector=vector, attributes=attributes)
@@ -79,18 +83,25 @@ def create_collection(
     *,
     vector_type: VectorType = "float32",
     text_attributes: Iterable[str] = (),
+    tenant_attribute: str | None = None,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Create a collection. Repeating the call with the same settings succeeds.
 
     The vectors of rows are rounded to `vector_type`. `text_attributes` names the attributes that
-    the text index covers.
+    the text index covers. With `tenant_attribute`, each row has its tenant in that attribute, and
+    ids are unique within a tenant.
     """
     frame = messages.RequestFrame()
     request = frame.requests.add().create_collection
     request.collection, request.metric, request.vector_type = collection, metric, vector_type
     request.dimension = encoding.convert_unsigned("dimension", dimension)
     request.text_attributes.extend(encoding.convert_strings("text_attributes", text_attributes))
+    if tenant_attribute is not None:
+        if not (isinstance(tenant_attribute, str) and tenant_attribute):
+            message = f"tenant_attribute must be a name, got {tenant_attribute!r:.80}"
+            raise create_argument_error(message)
+        request.tenant_attribute = tenant_attribute
     return _create_call(frame, request.options, options)
 
 
@@ -161,6 +172,7 @@ def write(
     delete_filter: Filter | None = None,
     max_deleted_count: int | None = None,
     conditions: Conditions | None = None,
+    tenant: Tenant = ...,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Apply several kinds of change atomically, to at most 10,000 ids.
@@ -178,12 +190,14 @@ def write(
         conditions: The `commit_timestamp` that each row must have, by id or by
             `(collection, id)`; 0 means absent. Otherwise nothing changes and the error is
             `FAILED_PRECONDITION`.
+        tenant: In a collection with a `tenant_attribute`, the tenant of all ids and filters. It
+            also sets that attribute of upserts. The default is that of the key's scope.
         options: See `WriteOptions`.
     """
     id_list, matrix, attribute_list = encoding.convert_rows(ids, vectors, attributes)
     texts = encode_attribute_rows(attribute_list)
     upserts = zip(id_list, encoding.encode_vectors(matrix), texts, strict=True)
-    request, call = create_write_call(collection, upserts, options)
+    request, call = create_write_call(collection, tenant, upserts, options)
     request.deletes.extend(encoding.convert_ids("deletes", deletes))
     request.delete_filter = encode_delete_filter("delete_filter", delete_filter)
     updates = updates or {}
@@ -203,6 +217,7 @@ def upsert(
     attributes: Sequence[Attributes | None] | None = None,
     *,
     conditions: Conditions | None = None,
+    tenant: Tenant = ...,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Insert or replace up to 10,000 rows atomically. `write` describes the arguments."""
@@ -212,6 +227,7 @@ def upsert(
         vectors=vectors,
         attributes=attributes,
         conditions=conditions,
+        tenant=tenant,
         **options,
     )
 
@@ -221,10 +237,11 @@ def update(
     updates: Mapping[str, Attributes],
     *,
     conditions: Conditions | None = None,
+    tenant: Tenant = ...,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Merge attributes into existing rows, by id, and keep their vectors. `None` removes a key."""
-    return write(collection, updates=updates, conditions=conditions, **options)
+    return write(collection, updates=updates, conditions=conditions, tenant=tenant, **options)
 
 
 def delete(
@@ -234,6 +251,7 @@ def delete(
     filter: Filter | None = None,
     max_deleted_count: int | None = None,
     conditions: Conditions | None = None,
+    tenant: Tenant = ...,
     **options: Unpack[WriteOptions],
 ) -> Call[WriteResult]:
     """Delete the rows `ids`, or those that match `filter`, atomically. Absent ids are ignored.
@@ -241,7 +259,7 @@ def delete(
     Given both, it deletes only those of `ids` that match `filter`, so none if `ids` is empty.
     `write` describes the other arguments.
     """
-    request, call = create_write_call(collection, (), options)
+    request, call = create_write_call(collection, tenant, (), options)
     filter_text = encode_delete_filter("delete_filter", filter)
     if ids is ...:
         request.delete_filter = filter_text

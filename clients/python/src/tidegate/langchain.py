@@ -32,12 +32,13 @@ from tidegate import (
     Row,
     RowId,
     Session,
+    Tenant,
     TidegateError,
     VectorType,
 )
 from tidegate._bulk_load import BATCH_BYTES, PartialLoadError
 from tidegate._call import MAX_REQUEST_BYTES
-from tidegate._encoding import check_id_sequence, check_order, convert_ids
+from tidegate._encoding import check_id_sequence, check_order, convert_ids, convert_tenant
 from tidegate._errors import RETRYABLE_CODES, create_argument_error
 from tidegate._json import encode_attribute_rows
 from tidegate._token import MAX_OWN_ROWS
@@ -113,11 +114,11 @@ def _check_search_mode(search_mode: SearchMode) -> SearchMode:
 
 
 def _remove_unset_scope(arguments: dict[str, Any]) -> dict[str, Any]:
-    """`None` would replace a retriever's `session` or `filter`, which may limit it to a tenant."""
+    """`None` would replace a retriever's `session`, `filter` or `tenant`, which limit it."""
     return {
         name: value
         for name, value in arguments.items()
-        if value is not None or name not in ("session", "filter")
+        if value is not None or name not in ("session", "filter", "tenant")
     }
 
 
@@ -172,6 +173,8 @@ class TidegateVectorStore(VectorStore):
         text_key: The attribute that holds the text.
         search_mode: The default for searches with a query string, which take it too. Unless it is
             "vector", the first added document gives the collection a text index on `text_key`.
+        tenant: The tenant of all documents and searches. A store is cheap, so create one for each.
+        tenant_attribute: The attribute that has the tenant, if such a store creates the collection.
     """
 
     def __init__(
@@ -183,7 +186,13 @@ class TidegateVectorStore(VectorStore):
         metric: Metric | None = None,
         text_key: str = "page_content",
         search_mode: SearchMode = "vector",
+        tenant: Tenant = ...,
+        tenant_attribute: str = "tenant",
     ) -> None:
+        tenant = convert_tenant(tenant)
+        # A call that passes another `tenant` then raises `TypeError`.
+        self._tenant_argument: dict[str, Any] = {"tenant": tenant} if tenant else {}
+        self._tenant_attribute = tenant_attribute if tenant else None
         self.session = session or Client().create_session()
         self.collection = collection
         self._embedding = embedding
@@ -308,7 +317,12 @@ class TidegateVectorStore(VectorStore):
             if is_single_write:
                 try:
                     session.upsert(
-                        self.collection, row_ids, vectors, attributes, timeout_ms=timeout_ms
+                        self.collection,
+                        row_ids,
+                        vectors,
+                        attributes,
+                        timeout_ms=timeout_ms,
+                        **self._tenant_argument,
                     )
                     return row_ids
                 except TidegateError as error:
@@ -325,6 +339,7 @@ class TidegateVectorStore(VectorStore):
                                 conditions=_UNSATISFIABLE_CONDITIONS,
                                 request_id=error.request_id or "",
                                 timeout_ms=batch_timeout_ms,
+                                **self._tenant_argument,
                             )
                         return row_ids
                 # The link or the node may be too slow for the write, but not for batches.
@@ -337,6 +352,7 @@ class TidegateVectorStore(VectorStore):
                     attributes,
                     progress=False,
                     batch_timeout_ms=batch_timeout_ms,
+                    **self._tenant_argument,
                 )
             except PartialLoadError as error:
                 if error.code in (ErrorCode.NOT_FOUND, ErrorCode.OUTCOME_UNKNOWN):
@@ -361,6 +377,7 @@ class TidegateVectorStore(VectorStore):
                 conditions=_UNSATISFIABLE_CONDITIONS,
                 request_id=error.request_id or "",
                 timeout_ms=timeout_ms,
+                **self._tenant_argument,
             )
         except TidegateError as query_error:
             if query_error.code not in (ErrorCode.FAILED_PRECONDITION, ErrorCode.NOT_FOUND):
@@ -402,6 +419,7 @@ class TidegateVectorStore(VectorStore):
                 dimension,
                 self._metric or "cosine",
                 vector_type=vector_type,
+                tenant_attribute=existing.tenant_attribute if existing else self._tenant_attribute,
             )
             try:
                 create_collection(text_attributes=required_names)
@@ -443,6 +461,7 @@ class TidegateVectorStore(VectorStore):
         if ids is None and filter is None:
             raise ValueError("delete needs ids or filter")
         session = self._select_session(session)
+        kwargs = dict(**self._tenant_argument, **kwargs)
         is_single_write = (
             kwargs.get("conditions")
             or kwargs.get("request_id")
@@ -495,7 +514,7 @@ class TidegateVectorStore(VectorStore):
         self, ids: Sequence[str], /, *, session: Session | None = None
     ) -> list[Document]:
         """Return the documents `ids`, leaving out absent ones."""
-        rows = self._get_rows(ids, session, timeout_ms=_BATCH_TIMEOUT_MS)
+        rows = self._get_rows(ids, session, timeout_ms=_BATCH_TIMEOUT_MS, **self._tenant_argument)
         return list(map(self._create_document, rows))
 
     async def aget_by_ids(
@@ -521,6 +540,7 @@ class TidegateVectorStore(VectorStore):
     def _search_hits(
         self, vector: list[float] | None, k: int, session: Session | None = None, **kwargs: Any
     ) -> list[Hit]:
+        kwargs = dict(**self._tenant_argument, **kwargs)
         with _ignore_missing_collection():
             return self._select_session(session).search(self.collection, vector, k, **kwargs).hits
         return []
@@ -626,9 +646,16 @@ class TidegateVectorStore(VectorStore):
         **kwargs: Any,
     ) -> list[Document]:
         """Run `max_marginal_relevance_search` for `embedding`."""
-        hits = {hit.id: hit for hit in self._search_hits(embedding, fetch_k, **kwargs)}
-        rows = self._get_rows(hits.keys(), **_get_read_options(kwargs))
+        hits = {
+            (hit.tenant, hit.id): hit for hit in self._search_hits(embedding, fetch_k, **kwargs)
+        }
+        rows: list[Row] = []
+        for tenant in dict.fromkeys(tenant for tenant, _ in hits):
+            ids = [id for other, id in hits if other == tenant]
+            rows += self._get_rows(ids, tenant=tenant or ..., **_get_read_options(kwargs))
         vectors = [row.vector.tolist() for row in rows]
         indexes = maximal_marginal_relevance(np.asarray(embedding), vectors, lambda_mult, k)
         # A row may have changed since the search. Only its hit is known to match the filter.
-        return [self._create_document(hits[rows[index].id]) for index in indexes]
+        return [
+            self._create_document(hits[rows[index].tenant, rows[index].id]) for index in indexes
+        ]

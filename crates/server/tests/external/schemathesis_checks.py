@@ -29,6 +29,8 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"group_size \d+ needs group_by|k times group_size must be",
             r"role .admin. takes no collections and no scope",
             r"scope must map at least one attribute name",
+            r"has no tenant_attribute|tenant is missing|must have a string as tenant_attribute",
+            r"tenant must not (be a date-time|contain the character U\+0000)",
         ]
     )
 )
