@@ -22,16 +22,28 @@ fn format_tenant(value: &TypedValue) -> Option<String> {
     }
 }
 
-fn find_equal_string<'a>(conjunct: &'a Expression, attribute: &str) -> Option<Cow<'a, str>> {
+/// Returns the values of which `conjunct` requires one for `attribute`.
+fn find_keys<'a>(conjunct: &'a Expression, attribute: &str) -> Option<&'a [Scalar<'static>]> {
     match conjunct {
         Expression::Attribute {
             name,
             condition: Condition::In(keys),
-        } if **name == *attribute => match &keys[..] {
-            [Scalar::String(tenant)] => Some(normalize_tenant(tenant)),
-            [Scalar::Typed(value)] => format_tenant(value).map(Cow::Owned),
-            _ => None,
-        },
+        } if **name == *attribute => Some(keys),
+        _ => None,
+    }
+}
+
+fn convert_to_tenant<'a>(key: &'a Scalar<'_>) -> Option<Cow<'a, str>> {
+    match key {
+        Scalar::String(tenant) => Some(normalize_tenant(tenant)),
+        Scalar::Typed(value) => format_tenant(value).map(Cow::Owned),
+        _ => None,
+    }
+}
+
+fn find_equal_string<'a>(conjunct: &'a Expression, attribute: &str) -> Option<Cow<'a, str>> {
+    match find_keys(conjunct, attribute)? {
+        [key] => convert_to_tenant(key),
         _ => None,
     }
 }
@@ -42,6 +54,14 @@ impl Filter {
     pub fn find_tenant(&self, attribute: &str) -> Option<Cow<'_, str>> {
         let mut conjuncts = self.get_conjuncts().iter();
         conjuncts.find_map(|conjunct| find_equal_string(conjunct, attribute))
+    }
+
+    /// Like [`find_tenant`](Self::find_tenant), for an `$in` of strings: each matching row has one of them.
+    pub fn list_tenants(&self, attribute: &str) -> Option<Vec<Cow<'_, str>>> {
+        self.get_conjuncts().iter().find_map(|conjunct| {
+            let keys = find_keys(conjunct, attribute)?;
+            keys.iter().map(convert_to_tenant).collect()
+        })
     }
 
     /// Returns the filter of the equality that [`find_tenant`](Self::find_tenant) finds, and that of the

@@ -1,7 +1,9 @@
 //! Searches the [vector indexes of tenants](crate::tenant).
 //!
-//! A search for one tenant visits only its structure and scores only its rows of the tails. A search for
-//! all tenants visits every structure. Further conditions are tested before a row is scored: on columns,
+//! A search for one tenant visits only its structure and scores only its rows of the tails. Any other
+//! visits the structures of the tenants that its filter lists, or else all.
+//!
+//! Further conditions are tested before a row is scored: on columns,
 //! and on the row's attributes unless the columns are precise.
 
 use std::borrow::Cow;
@@ -185,7 +187,7 @@ impl TenantSearch<'_> {
             return false;
         }
         let Some((filter, name)) = filter.zip(find_tenant(filter, table)) else {
-            return self.is_approximate && self.search_all_tenants(hits);
+            return self.is_approximate && self.search_several_tenants(hits);
         };
         if self.is_approximate && is_single_condition(filter) {
             self.search_tenant(&name, &Conditions::default(), hits);
@@ -248,15 +250,18 @@ impl TenantSearch<'_> {
         hits.rerank(&tail);
     }
 
-    /// Returns `false` if the filter has so few matches that an exact scan is cheaper.
-    fn search_all_tenants(&self, hits: &mut TopHits<'_>) -> bool {
+    /// Returns `false` if the filter has so few candidates that an exact scan is cheaper.
+    fn search_several_tenants(&self, hits: &mut TopHits<'_>) -> bool {
         let Criteria { table, filter, .. } = hits.criteria;
         let reader = filter.map(|_| self.indexes.read_attributes(table.get_timestamp()));
+        let attribute = table.get_collection().tenant_attribute.as_deref();
+        let names = (filter.zip(attribute)).and_then(|(filter, name)| filter.list_tenants(name));
         let mut conditions = Conditions::default();
         if let Some((filter, reader)) = filter.zip(reader.as_ref()) {
             let candidates = reader.select(filter);
             conditions = Conditions::new(filter, &candidates, self.indexes, table);
-            if candidates.get_list_length() <= table.get_row_count() / ROWS_PER_SCANNED_CANDIDATE
+            let max_length = table.get_row_count() / ROWS_PER_SCANNED_CANDIDATE;
+            if names.is_none() && candidates.get_list_length() <= max_length
                 || !has_many_matches(&candidates, hits)
             {
                 return false;
@@ -267,7 +272,7 @@ impl TenantSearch<'_> {
             .vectors
             .backlog
             .copy_tail(table.get_timestamp());
-        let (mut structures, uncoded_slots) = self.tenants.list_all_rows();
+        let (mut structures, uncoded_slots) = self.tenants.list_rows(names.as_deref());
         // Trees come first, because only the other structures gain from a distance bound.
         structures.sort_by_key(|structure| structure.get_tree().is_none());
         for structure in structures {

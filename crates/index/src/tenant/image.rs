@@ -42,6 +42,7 @@ struct StructureSink<'a, 'b> {
     writer: &'a mut SectionWriter<'b>,
     structure: &'a Structure,
     last_id: &'a mut u32,
+    has_live_rows: bool,
 }
 
 impl ImageSink for StructureSink<'_, '_> {
@@ -64,9 +65,9 @@ impl ImageSink for StructureSink<'_, '_> {
 
     fn write_part(&mut self, slots: &[Slot], arrays: &[&[u8]]) -> io::Result<()> {
         // Other rows reuse the slots of a retired structure, and no purge visits a section without live rows.
-        if !self.structure.is_retired()
-            && (slots.is_empty() || slots.iter().any(|&slot| self.is_live(slot)))
-        {
+        let has_live_rows = slots.iter().any(|&slot| self.is_live(slot));
+        self.has_live_rows |= has_live_rows;
+        if !self.structure.is_retired() && (has_live_rows || slots.is_empty()) {
             self.writer.add_section(Section {
                 structure_id: self.structure.image_id.load(Ordering::Relaxed),
                 is_tree: self.structure.get_tree().is_some(),
@@ -152,6 +153,7 @@ impl TenantIndex {
                 writer: &mut writer,
                 structure: &structure,
                 last_id: &mut saved.last_id,
+                has_live_rows: false,
             };
             let state = match &structure.codes {
                 Codes::Flat(flat) => {
@@ -161,7 +163,8 @@ impl TenantIndex {
                     if unsaved_slots.is_none() {
                         sink.start_base();
                     }
-                    Some(Some(tree.subset.save(sink, unsaved_slots.as_deref())?))
+                    let state = tree.subset.save(sink, unsaved_slots.as_deref())?;
+                    (sink.has_live_rows || unsaved_slots.is_some()).then_some(Some(state))
                 }
             };
             match state.filter(|_| !structure.is_retired()) {
@@ -184,6 +187,10 @@ impl TenantIndex {
             let slots = &section.part.slots;
             let removed_count = slots.iter().filter(|&&slot| slot == Slot::NONE).count();
             if removed_count > 0 && removed_count == slots.len() {
+                // The tenant may be gone, and the header has what its tree has learned.
+                if section.is_tree && removed_count >= MIN_CENTROID_ROW_COUNT {
+                    return None;
+                }
                 // A load treats it like a lost file.
                 continue;
             }

@@ -130,13 +130,19 @@ impl TenantIndex {
         self.directory.find_structure(name)
     }
 
-    /// Like [`find_rows`](Self::find_rows), for all tenants: their structures, and the rows without codes.
-    pub fn list_all_rows(&self) -> (Vec<Arc<Structure>>, Vec<Slot>) {
+    /// Like [`find_rows`](Self::find_rows), for the tenants in `names` or else all: their structures, and the
+    /// rows without codes.
+    pub fn list_rows(&self, names: Option<&[Cow<'_, str>]>) -> (Vec<Arc<Structure>>, Vec<Slot>) {
         let (mut structures, mut uncoded_slots) = (Vec::new(), Vec::new());
-        self.directory.visit_tenants(|_, rows| match rows {
+        let mut add_rows = |rows: &TenantRows| match rows {
             TenantRows::List(slots) => uncoded_slots.extend(slots),
             TenantRows::Coded(structure) => structures.push(Arc::clone(structure)),
-        });
+        };
+        match names {
+            Some(names) => (names.iter().filter_map(|name| self.find_rows(name)))
+                .for_each(|rows| add_rows(&rows)),
+            None => self.directory.visit_tenants(|_, rows| add_rows(rows)),
+        }
         (structures, uncoded_slots)
     }
 

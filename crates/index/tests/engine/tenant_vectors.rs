@@ -218,8 +218,21 @@ fn further_conditions_keep_the_recall_and_the_hit_count() {
             }
         }
     }
+}
+
+#[test]
+fn a_search_for_several_tenants_visits_only_their_structures() {
+    let (fixture, queries) = (create_fixture(Metric::Cosine), generate_queries(100));
     let filter = Filter::parse(r#"{"tenant":{"$in":["flat","tree"]}}"#).unwrap();
     fixture.assert_recall(&queries, filter_query(&[], 10, &filter));
+    let filter = Filter::parse(r#"{"tenant":{"$in":["absent","flat","list"]}}"#).unwrap();
+    fixture.assert_recall(&queries, filter_query(&[], 10, &filter));
+    SearchCost::take_from_thread();
+    search_ids(
+        &fixture.open_view(),
+        &filter_query(&queries[0], 10, &filter),
+    );
+    assert_eq!(SearchCost::take_from_thread().entry_count, 1_500);
 }
 
 #[test]
