@@ -55,6 +55,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Fewer lines a search: stopping, vacancies and page walks](decisions/indexes/search-stopping.md) (superseded)
 - [One stopping rule for every k and filter](decisions/indexes/stopping-rule.md) (superseded)
 - [Keeping the tail cheap, and the indexer ahead of the writes](decisions/indexes/tail-and-lag.md)
+- [A vector index for each tenant](decisions/indexes/tenant-vectors.md)
 - [Trained lists, and a scan with no work for each list](decisions/indexes/trained-lists.md) (superseded)
 
 ## Log

@@ -9,6 +9,8 @@
 //! All take each batch together, so they share one tail and one watermark. A tenant that outgrows its
 //! structure, or shrinks to half of the next smaller one's limit, is [converted](conversion) in the background.
 //! A tenant has the [normalized](tidegate_filter::normalize_tenant) name.
+//!
+//! `journal/decisions/indexes/tenant-vectors.md` has the measurements.
 
 mod conversion;
 mod directory;
