@@ -23,7 +23,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 - [Building in bulk, and training a load by areas](decisions/indexes/bulk-build.md)
 - [Bulk load](decisions/indexes/bulk-load.md) (superseded)
-- [A search of a cold table scores fewer candidates](decisions/indexes/candidate-reads.md)
+- [A search of a cold table scores fewer candidates](decisions/indexes/candidate-reads.md) (superseded)
 - [Calibrating in small steps](decisions/indexes/continual-calibration.md) (superseded)
 - [Filters that no search has used before](decisions/indexes/filter-codes.md)
 - [Broad filters and conjunctions](decisions/indexes/filter-columns.md)
@@ -46,6 +46,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The partitioned index](decisions/indexes/partitioned-index.md) (superseded)
 - [Searching the partitioned index](decisions/indexes/partitioned-search.md) (superseded)
 - [A search continues until few misses are predicted](decisions/indexes/predicted-misses.md)
+- [Centroids and entries in a learned subspace](decisions/indexes/projected-codes.md)
 - [Recall of each kind of search in mixed traffic](decisions/indexes/recall-by-kind-of-search.md)
 - [Recall calibration](decisions/indexes/recall-calibration.md) (superseded)
 - [Training one region at a time](decisions/indexes/regional-training.md) (superseded)
@@ -222,6 +223,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [The leader repeats a large append to a follower that refuses it](bugs/leader-repeats-large-append.md)
 - [A key with a long scope value blocks the log on a row that no replica has intact](bugs/long-scope-value-blocks-log.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
+- [A search among many near-duplicates is slow](bugs/near-duplicates-make-searches-slow.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [The replay over a placeholder silently undid confirmed writes of other rows](bugs/placeholder-replay-drops-confirmed-write.md)

@@ -108,13 +108,9 @@ pub trait Reranker {
     }
 
     /// Returns whether the row in `slot` is visible and passes the filter, without scoring it.
+    /// It must be `false` for each row that [`rerank`](Self::rerank) would ignore for such a reason.
     fn is_allowed(&self, _slot: Slot) -> bool {
         true
-    }
-
-    /// Returns whether scoring a row is likely to need a disk read.
-    fn is_cold(&self) -> bool {
-        false
     }
 
     /// Returns the query as a row would store it, if that can differ. It has unit length under `cosine`.

@@ -1,8 +1,32 @@
 //! How many bits encode a residual, and which of them a scan reads.
 //!
 //! A scan is bound by the bytes that it reads, and nearly all entries are far from the result. So a
-//! code can be *split*: a scan reads the signs of the first dimensions, and the other signs, the
-//! *refinement*, are read only for the few entries that the scan does not rule out.
+//! code can be *split*: a scan reads the first signs, and the others, the *refinement*, are read only
+//! for the few entries that the scan does not rule out.
+//!
+//! The signs form *planes*, with one for each dimension. Each plane has the signs of what the earlier ones
+//! leave of the residual, and half the weight of the previous one. The last plane can be incomplete.
+
+use half::f16;
+
+/// The weight of the first plane, in standard deviations of a value. It suits two or three planes.
+pub(crate) const FIRST_PLANE_WEIGHT: f32 = 1.12;
+
+/// Returns the mean product of a standard normal variable and its value in `plane_count` planes, and the
+/// mean square of that value.
+fn compute_plane_moments(plane_count: usize) -> [f32; 2] {
+    const STEP: f32 = FIRST_PLANE_WEIGHT / 64.0;
+    let mut moments = [0.0; 2];
+    for value in (0..320).map(|index| (index as f32 + 0.5) * STEP) {
+        let level = (0..plane_count).fold(0.0, |level: f32, plane| {
+            level + (FIRST_PLANE_WEIGHT / (1 << plane) as f32).copysign(value - level)
+        });
+        let probability = (-0.5 * value * value).exp() * STEP * std::f32::consts::FRAC_2_PI.sqrt();
+        moments[0] += probability * level * value;
+        moments[1] += probability * level * level;
+    }
+    moments
+}
 
 /// Returns the uniform step that minimizes the squared error for a standard normal variable, and
 /// the mean product of that variable and its code minus the offset.
@@ -42,6 +66,14 @@ pub struct CodeFormat {
     pub(crate) dimension: usize,
     pub(crate) width: CodeWidth,
     pub(crate) scanned_dimension: usize,
+    /// The words of signs in a refinement.
+    sign_word_count: u16,
+    /// Whether the last value of a vector is stored in the refinement too.
+    pub(crate) stores_last_value: bool,
+    /// The value of a sign of the first plane in an unbiased estimate, in standard deviations.
+    pub(crate) sign_weight: f16,
+    /// See [`CodeWidth::get_relative_variance`]. Both are zero unless the format is split.
+    relative_variance: f16,
 }
 
 impl CodeFormat {
@@ -51,6 +83,10 @@ impl CodeFormat {
             dimension,
             width,
             scanned_dimension: dimension,
+            sign_word_count: 0,
+            stores_last_value: false,
+            sign_weight: f16::ZERO,
+            relative_variance: f16::ZERO,
         }
     }
 
@@ -65,16 +101,33 @@ impl CodeFormat {
         Self::new(dimension, width)
     }
 
-    /// Creates 1-bit codes whose first `scanned_dimension` signs are scanned and whose other signs
-    /// are the refinement. Panics unless that is a multiple of 32, and at most `dimension`.
-    pub fn split(dimension: usize, scanned_dimension: usize) -> Self {
+    /// Creates codes of `sign_count` signs, of which the first `scanned_dimension` are scanned. Panics unless
+    /// both are multiples of 32, with `dimension` between them.
+    pub fn split(dimension: usize, scanned_dimension: usize, sign_count: usize) -> Self {
         assert!(
-            scanned_dimension <= dimension && scanned_dimension.is_multiple_of(32),
-            "cannot scan {scanned_dimension} of {dimension} dimensions"
+            (scanned_dimension..=sign_count).contains(&dimension)
+                && (scanned_dimension | sign_count).is_multiple_of(32),
+            "cannot scan {scanned_dimension} of {sign_count} signs in {dimension} dimensions"
         );
+        let longer_share = (sign_count % dimension) as f32 / dimension as f32;
+        let [shorter, longer] =
+            [0, 1].map(|extra| compute_plane_moments(sign_count / dimension + extra));
+        let [product, square] =
+            [0, 1].map(|index| shorter[index] + longer_share * (longer[index] - shorter[index]));
         Self {
             scanned_dimension,
+            sign_word_count: ((sign_count - scanned_dimension) / 32) as u16,
+            sign_weight: f16::from_f32(FIRST_PLANE_WEIGHT / product),
+            relative_variance: f16::from_f32(square / (product * product) - 1.0),
             ..Self::new(dimension, CodeWidth::One)
+        }
+    }
+
+    /// Makes each refinement also hold the last value of its vector. See [`get_last_value`](crate::get_last_value).
+    pub fn with_last_value(self) -> Self {
+        Self {
+            stores_last_value: true,
+            ..self
         }
     }
 
@@ -87,8 +140,7 @@ impl CodeFormat {
     /// Returns the 32-bit words of a refinement, which are none unless the format is split.
     #[inline]
     pub fn get_refinement_word_count(self) -> usize {
-        let sign_word_count = (self.dimension - self.scanned_dimension) / 32;
-        sign_word_count + usize::from(sign_word_count > 0)
+        usize::from(self.sign_word_count) + usize::from(self.sign_word_count > 0)
     }
 
     /// Returns the words that [`Residual::encode`](crate::Residual::encode) appends for an entry.
@@ -107,7 +159,11 @@ impl CodeFormat {
 
     /// Returns the standard error of the dot product of two unit vectors, estimated from a whole code.
     pub fn get_standard_error(self) -> f32 {
-        (self.width.get_relative_variance() / self.dimension as f32).sqrt()
+        let variance = match self.sign_word_count {
+            0 => self.width.get_relative_variance(),
+            _ => self.relative_variance.to_f32(),
+        };
+        (variance / self.dimension as f32).sqrt()
     }
 
     /// Returns that error for the estimate of a scan.

@@ -55,5 +55,6 @@ pub use memory::{
 };
 pub use panel::{MAX_PANEL_COUNT, MAX_PANEL_LENGTH, NearVector, NearestVectors, Panel, PanelVisit};
 pub use projection::Projection;
+pub use refinement::get_last_value;
 pub use residual::{Residual, ScoreFormula};
 pub use rotation::Rotation;

@@ -73,7 +73,12 @@ fn encode_list_entry<L: Lanes, const BITS: usize>(
     let round = |bits: u32| bits.saturating_add(0x8000) >> 16;
     words[start] = round(words[start]) << 16 | round(projection.to_bits());
     let refinement = &mut words[start + 1 + format.get_scanned_word_count()..];
-    encode_refinement::<L>(residual, centroid, refinement);
+    encode_refinement::<L>(
+        format,
+        (residual, vector[vector.len() - 1]),
+        centroid,
+        refinement,
+    );
 }
 
 /// One list of a scan.
@@ -405,10 +410,13 @@ pub(crate) mod tests {
             CodeFormat::new(32, CodeWidth::Four),
             CodeFormat::new(96, CodeWidth::Two),
             CodeFormat::new(384, CodeWidth::One),
-            CodeFormat::split(640, 256),
+            CodeFormat::split(640, 256, 640),
+            CodeFormat::split(256, 256, 704).with_last_value(),
         ] {
             for set in InstructionSet::list_supported() {
-                for (offset, is_centered) in [(0.0, false), (2.0, false), (1e5, true)] {
+                // Three planes resolve the rounding of a long query, so their vectors must be centered.
+                let near_offset = if format.stores_last_value { 0.7 } else { 2.0 };
+                for (offset, is_centered) in [(0.0, false), (near_offset, false), (1e5, true)] {
                     let variance = measure_variance(set, format, offset, is_centered);
                     assert!(
                         (0.6..1.6).contains(&variance),

@@ -23,8 +23,9 @@ const LANE_DEPTH: usize = 3;
 
 /// The 7-bit code that would stand for zero.
 const CODE_OFFSET: f32 = 63.75;
-/// The rows that share the loads of a block.
+/// The rows that share the loads of a block, and those of a product for one query.
 const TILE_ROW_COUNT: usize = 4;
+const SHORT_TILE_ROW_COUNT: usize = 2;
 
 /// Vectors in blocks of 16. A line has four adjacent dimensions of each vector of a block.
 #[derive(Clone, Default)]
@@ -152,7 +153,33 @@ impl Panel {
 
     /// Returns the dot products of each of `rows` with the vectors, padded to a multiple of 16.
     pub fn compute_dots(&self, rows: &[Int8Row]) -> Vec<f32> {
-        vectorize!(InstructionSet::get_active(), compute_dots(self, rows))
+        let set = InstructionSet::get_active();
+        match rows.len() {
+            ..=SHORT_TILE_ROW_COUNT => {
+                vectorize!(set, compute_dots::<SHORT_TILE_ROW_COUNT>(self, rows))
+            }
+            _ => vectorize!(set, compute_dots::<TILE_ROW_COUNT>(self, rows)),
+        }
+    }
+
+    /// Appends the panel to `bytes`.
+    pub(crate) fn write_bytes(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(bytemuck::cast_slice(&self.lines));
+        bytes.extend_from_slice(bytemuck::cast_slice(&self.factors));
+    }
+
+    /// Reads a panel of `vector_count` vectors, a multiple of 16, from the front of `bytes`.
+    pub(crate) fn read_bytes(
+        bytes: &mut &[u8],
+        dimension: usize,
+        vector_count: usize,
+    ) -> Option<Self> {
+        let lines = bytes.split_off(..dimension * vector_count)?;
+        let factors = bytes.split_off(..2 * size_of::<f32>() * vector_count)?;
+        Some(Self {
+            lines: bytemuck::pod_collect_to_vec(lines),
+            factors: bytemuck::pod_collect_to_vec(factors),
+        })
     }
 
     /// Offers every vector to the element of `nearest` of each visiting row.
@@ -174,10 +201,10 @@ impl Panel {
 }
 
 #[inline(always)]
-fn compute_dots<L: Lanes>(panel: &Panel, rows: &[Int8Row]) -> Vec<f32> {
+fn compute_dots<L: Lanes, const ROW_COUNT: usize>(panel: &Panel, rows: &[Int8Row]) -> Vec<f32> {
     let block_count = panel.factors.len();
     let mut outputs = vec![[0.0; LANE_COUNT]; rows.len() * block_count];
-    multiply_rows::<L>(
+    multiply_rows::<L, ROW_COUNT>(
         panel,
         rows.len(),
         |index| &rows[index],
@@ -194,7 +221,7 @@ fn offer_vectors<L: Lanes>(
     visits: &[PanelVisit],
     nearest: &mut [NearestVectors],
 ) {
-    multiply_rows::<L>(
+    multiply_rows::<L, TILE_ROW_COUNT>(
         panel,
         visits.len(),
         |index| &rows[usize::from(visits[index].row)],
@@ -214,7 +241,7 @@ fn offer_vectors<L: Lanes>(
 
 /// Calls `visit(index, block, dot products)` for each of `row_count` rows and each block.
 #[inline(always)]
-fn multiply_rows<'a, L: Lanes>(
+fn multiply_rows<'a, L: Lanes, const ROW_COUNT: usize>(
     panel: &Panel,
     row_count: usize,
     get_row: impl Fn(usize) -> &'a Int8Row<'a>,
@@ -223,15 +250,15 @@ fn multiply_rows<'a, L: Lanes>(
     let mut block = 0;
     while block < panel.factors.len() {
         block += match (panel.factors.len() - block).min(L::Sums::MAX_TILE_BLOCK_COUNT) {
-            1 => multiply_blocks::<L, 1>(panel, block, row_count, &get_row, &mut visit),
-            2 => multiply_blocks::<L, 2>(panel, block, row_count, &get_row, &mut visit),
-            _ => multiply_blocks::<L, 3>(panel, block, row_count, &get_row, &mut visit),
+            1 => multiply_blocks::<L, ROW_COUNT, 1>(panel, block, row_count, &get_row, &mut visit),
+            2 => multiply_blocks::<L, ROW_COUNT, 2>(panel, block, row_count, &get_row, &mut visit),
+            _ => multiply_blocks::<L, ROW_COUNT, 3>(panel, block, row_count, &get_row, &mut visit),
         };
     }
 }
 
 #[inline(always)]
-fn multiply_blocks<'a, L: Lanes, const BLOCK_COUNT: usize>(
+fn multiply_blocks<'a, L: Lanes, const ROW_COUNT: usize, const BLOCK_COUNT: usize>(
     panel: &Panel,
     first_block: usize,
     row_count: usize,
@@ -243,16 +270,16 @@ fn multiply_blocks<'a, L: Lanes, const BLOCK_COUNT: usize>(
     for (block, lines) in blocks.iter_mut().enumerate() {
         *lines = &panel.lines[(first_block + block) * length..][..length];
     }
-    for first_row in (0..row_count).step_by(TILE_ROW_COUNT) {
+    for first_row in (0..row_count).step_by(ROW_COUNT) {
         // A partial tile repeats its last row.
         let get_codes = |row: usize| {
             let codes = get_row((first_row + row).min(row_count - 1)).codes;
             &codes.as_chunks::<4>().0[..length]
         };
         let rows: [_; TILE_ROW_COUNT] = [get_codes(0), get_codes(1), get_codes(2), get_codes(3)];
-        let mut sums = [[L::Sums::create_products(); BLOCK_COUNT]; TILE_ROW_COUNT];
+        let mut sums = [[L::Sums::create_products(); BLOCK_COUNT]; ROW_COUNT];
         for position in 0..length {
-            for row in 0..TILE_ROW_COUNT {
+            for row in 0..ROW_COUNT {
                 for block in 0..BLOCK_COUNT {
                     let (line, values) = (blocks[block][position], rows[row][position]);
                     sums[row][block] = L::Sums::add_products(sums[row][block], line, values);
@@ -260,7 +287,7 @@ fn multiply_blocks<'a, L: Lanes, const BLOCK_COUNT: usize>(
             }
         }
         // A copy, because a loop of variable length would keep the sums out of registers.
-        let totals: [[[i32; LANE_COUNT]; BLOCK_COUNT]; TILE_ROW_COUNT] =
+        let totals: [[[i32; LANE_COUNT]; BLOCK_COUNT]; ROW_COUNT] =
             from_fn(|row| from_fn(|block| bytemuck::cast(sums[row][block])));
         for (index, totals) in (first_row..row_count).zip(&totals) {
             let row = get_row(index);
@@ -300,7 +327,10 @@ mod tests {
             let int8_rows = &matrices[1].list_rows();
             let dots = panel.compute_dots(int8_rows);
             for set in InstructionSet::list_supported() {
-                assert_eq!(vectorize!(set, compute_dots(panel, int8_rows)), dots);
+                assert_eq!(
+                    vectorize!(set, compute_dots::<SHORT_TILE_ROW_COUNT>(panel, int8_rows)),
+                    dots
+                );
             }
             for (row, dots) in rows
                 .chunks(dimension)

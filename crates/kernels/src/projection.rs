@@ -72,6 +72,22 @@ impl Projection {
         self.output_dimension
     }
 
+    /// Appends a projection that has axes to `bytes`.
+    pub fn write_bytes(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(bytemuck::cast_slice(&self.origin));
+        let axes = self.axes.as_ref().expect("the projection has axes");
+        axes.write_bytes(bytes);
+    }
+
+    /// Reads a projection from `dimension` values to `axis_count` from the front of `bytes`.
+    pub fn read_bytes(bytes: &mut &[u8], dimension: usize, axis_count: usize) -> Option<Self> {
+        Some(Self {
+            origin: bytemuck::pod_collect_to_vec(bytes.split_off(..dimension * size_of::<f32>())?),
+            axes: Some(Panel::read_bytes(bytes, dimension, axis_count)?),
+            output_dimension: axis_count,
+        })
+    }
+
     /// Returns the bytes that the projection holds.
     pub fn get_memory_bytes(&self) -> usize {
         size_of_val(&self.origin[..]) + self.axes.as_ref().map_or(0, Panel::get_memory_bytes)

@@ -1,47 +1,62 @@
 //! The second stage of a split [`CodeFormat`].
 //!
-//! A refinement has the sign of each of the last values of a residual, in their order, after one
-//! word with the dot product of those signs and the centroid. It is stored apart from the blocks,
-//! with the words of one entry adjacent.
+//! A refinement has the signs that a scan does not read, after one word with their weighted dot product
+//! with the centroid. The low half of that word can hold the vector's last value instead. A refinement
+//! is stored apart from the blocks, with the words of one entry adjacent.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::arch::lanes::{Lanes, vectorize};
-use crate::code_format::get_gaussian_quantizer;
+use crate::code_format::{FIRST_PLANE_WEIGHT, get_gaussian_quantizer};
 use crate::residual::set_residual;
 use crate::{
     Centroid, CodeFormat, InstructionSet, LANE_COUNT, ListQuery, Residual, ScannedList,
     ScoreFormula,
 };
 
-/// Returns the last `word_count` pairs of `vectors`. One word of signs covers a pair.
-#[inline(always)]
-fn get_last_pairs<T>(vectors: &[T], word_count: usize) -> &[[T; 2]] {
-    vectors[vectors.len() - 2 * word_count..].as_chunks().0
+/// Returns the last value of the vector of `refinement`, in bfloat16. Its format must store that.
+#[inline]
+pub fn get_last_value(refinement: &[AtomicU32]) -> f32 {
+    f32::from_bits(refinement[0].load(Ordering::Relaxed) << 16)
 }
 
 /// Writes the refinement of `residual` to `words`, which are none unless the format is split.
 #[inline(always)]
 pub(crate) fn encode_refinement<L: Lanes>(
-    residual: &Residual,
+    format: CodeFormat,
+    (residual, last_value): (&Residual, f32),
     centroid: Centroid,
     words: &mut [u32],
 ) {
     let [projection, words @ ..] = words else {
         return;
     };
-    let values = get_last_pairs(&residual.values, words.len());
-    let indexes = (residual.values.len() - 2 * words.len()..).step_by(2);
-    let mut sums = L::splat(0.0);
-    for ((word, values), index) in words.iter_mut().zip(values).zip(indexes) {
-        *word = 0;
-        for (half, &values) in values.iter().enumerate() {
-            let signs = L::splat(0.0).compare_below(L::load(values));
-            *word |= u32::from(signs) << (half * LANE_COUNT);
-            sums = sums.add(centroid.load_lanes::<L>(index + half).apply_signs(signs));
+    let pairs = residual.values.as_chunks::<2>().0;
+    let deviation = (residual.get_squared_norm() / format.dimension as f32).sqrt();
+    let (first_word, zero) = (format.get_scanned_word_count(), L::splat(0.0));
+    let mut sums = zero;
+    words.fill(0);
+    for (index, pair) in pairs.iter().enumerate() {
+        for (half, &values) in pair.iter().enumerate() {
+            let (mut remainders, mut weight, mut levels) = (L::load(values), 1.0, zero);
+            let mut word_index = index;
+            while word_index < first_word + words.len() {
+                let signs = zero.compare_below(remainders);
+                let steps = L::splat(weight).apply_signs(signs);
+                remainders = steps.mul_add(L::splat(-FIRST_PLANE_WEIGHT * deviation), remainders);
+                if let Some(position) = word_index.checked_sub(first_word) {
+                    words[position] |= u32::from(signs) << (half * LANE_COUNT);
+                    levels = levels.add(steps);
+                }
+                (word_index, weight) = (word_index + pairs.len(), 0.5 * weight);
+            }
+            sums = levels.mul_add(centroid.load_lanes(2 * index + half), sums);
         }
     }
     *projection = sums.reduce_sum().to_bits();
+    if format.stores_last_value {
+        *projection = *projection & 0xffff_0000 | last_value.to_bits().saturating_add(0x8000) >> 16;
+    }
 }
 
 impl ListQuery {
@@ -74,10 +89,13 @@ pub(crate) fn refine_scores<'a, L: Lanes>(
     mut get_entry: impl FnMut(usize) -> (usize, f32, &'a [AtomicU32]),
 ) {
     let mut centered_rank = None;
-    let mean_product = get_gaussian_quantizer(1).1;
-    // The scan scaled its sum up to all dimensions.
-    let scan_weight = format.scanned_dimension as f32 / format.dimension as f32;
-    let sum_factor = 0.5 / ((format.dimension as f32).sqrt() * mean_product);
+    // The scan scaled its sum up to an unbiased estimate for all dimensions.
+    let scan_weight = 2.0
+        * get_gaussian_quantizer(1).1
+        * format.sign_weight.to_f32()
+        * format.scanned_dimension as f32
+        / format.dimension as f32;
+    let sum_factor = format.sign_weight.to_f32() / (format.dimension as f32).sqrt();
     for (index, score) in scores.iter_mut().enumerate() {
         let (rank, norm, words) = get_entry(index);
         let list = &lists[rank];
@@ -90,21 +108,28 @@ pub(crate) fn refine_scores<'a, L: Lanes>(
                 (&query.centered, 0.0)
             }
         };
-        let values = get_last_pairs(&residual.values, words.len() - 1);
+        let pairs = residual.values.as_chunks::<2>().0;
         let formula = ScoreFormula {
             linear: linear_terms[rank],
             ..list.formula
         };
         let projection = f32::from_bits(words[0].load(Ordering::Relaxed));
-        let mut sums = [L::splat(0.0); 2];
-        for (word, values) in words[1..].iter().zip(values) {
-            let word = word.load(Ordering::Relaxed);
-            for half in 0..2 {
-                let signs = (word >> (half * LANE_COUNT)) as u16;
-                sums[half] = sums[half].add(L::load(values[half]).apply_signs(signs));
+        let (mut words, mut plane_pairs) = (&words[1..], &pairs[format.get_scanned_word_count()..]);
+        let (mut totals, mut weight) = (L::splat(0.0), 1.0);
+        while !words.is_empty() {
+            let mut sums = [L::splat(0.0); 2];
+            for (word, values) in words.iter().zip(plane_pairs) {
+                let word = word.load(Ordering::Relaxed);
+                for half in 0..2 {
+                    let signs = (word >> (half * LANE_COUNT)) as u16;
+                    sums[half] = sums[half].add(L::load(values[half]).apply_signs(signs));
+                }
             }
+            totals = sums[0].add(sums[1]).mul_add(L::splat(weight), totals);
+            words = &words[plane_pairs.len().min(words.len())..];
+            (plane_pairs, weight) = (pairs, 0.5 * weight);
         }
-        let sum = sums[0].add(sums[1]).reduce_sum() - projection_weight * projection;
+        let sum = totals.reduce_sum() - projection_weight * projection;
         let dot_term = scan_weight * (*score - list.formula.compute_base(norm))
             + formula.dot_factor * sum_factor * norm * sum;
         *score = formula.compute_base(norm) + dot_term;
@@ -129,7 +154,7 @@ mod tests {
             &Vec::from_iter(offset.iter().map(|value| 0.5 * value)),
             &lines,
         );
-        let format = CodeFormat::split(dimension, 256);
+        let format = CodeFormat::split(dimension, 256, dimension);
         let standard_error =
             2.0 * centroid.compute_squared_l2(&vector) * format.get_standard_error();
         let query = &mut ListQuery::default();

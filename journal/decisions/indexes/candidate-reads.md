@@ -1,5 +1,7 @@
 # A search of a cold table scores fewer candidates
 
+Status: superseded in part by [projected-codes.md](projected-codes.md)
+
 ## Problem
 
 A top-10 search at 768 dimensions scored about 43 rows in 0.3.0, and 35 with [predicted misses](predicted-misses.md). On a replica that caches few

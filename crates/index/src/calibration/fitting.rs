@@ -1,6 +1,7 @@
 //! Fits a [`StoppingModel`] to samples, and lowers its limits until each group of them passes.
 
 use rustc_hash::FxHashMap;
+use tidegate_core::Metric;
 
 use super::PROMISED_RECALL;
 use super::model::{Objective, Predictor, StoppingModel};
@@ -17,10 +18,11 @@ const MAX_STEP_COUNT: usize = 16;
 const MAX_FINAL_MISSED_SHARE: f32 = 0.018;
 
 /// Returns the highest limit of `objective`, and the share that each group of samples may miss.
-fn get_max_shares(objective: Objective) -> [f32; 2] {
+fn get_max_shares(objective: Objective, metric: Metric) -> [f32; 2] {
     match objective {
-        // At most 0.2% of searches may have a recall under 0.5.
-        Objective::Half => [0.001, 0.001],
+        // At most 0.2% of searches may have a recall under 0.5. Under `dot`, the predictions are less accurate.
+        Objective::Half if metric == Metric::Dot => [0.001, 0.001],
+        Objective::Half => [0.002, 0.001],
         Objective::All => [0.04, 0.04],
         // No feature shows that a search has missed one isolated row, so this needs a wide margin.
         Objective::First => [0.008, 0.04],
@@ -76,11 +78,11 @@ pub(crate) fn fit_model(samples: &[Sample], strictness: f32, extra_recall: f64) 
         let observations = rounds.map(|round| (&round.features, round.misses.get_share(objective)));
         model.predictors[objective as usize] = Predictor {
             regression: Regression::fit(&Vec::from_iter(observations)),
-            limit: get_max_shares(objective)[0] * budget_share / margin,
+            limit: get_max_shares(objective, samples[0].metric)[0] * budget_share / margin,
         };
     }
     for objective in Objective::ALL {
-        let max_missed_share = get_max_shares(objective)[1] * budget_share;
+        let max_missed_share = get_max_shares(objective, samples[0].metric)[1] * budget_share;
         lower_limit(
             &mut model,
             objective,

@@ -149,6 +149,7 @@ pub(crate) struct Sample {
     pub(super) traces: Vec<Trace>,
     /// The size of the index.
     pub(super) row_count: usize,
+    pub(super) metric: Metric,
 }
 
 /// Records samples of `index`.
@@ -183,6 +184,7 @@ impl Tracer<'_> {
         Sample {
             traces,
             row_count: self.index.get_row_count(),
+            metric: self.index.get_metric(),
         }
     }
 

@@ -57,16 +57,7 @@ struct BestHits<'a> {
 impl Reranker for BestHits<'_> {
     fn rerank(&mut self, slots: &[Slot]) {
         for &slot in slots {
-            let SampledQuery {
-                excluded_slot,
-                mask,
-                ..
-            } = self.sample;
-            if self.visible.contains(slot)
-                && *excluded_slot != Some(slot)
-                && mask.as_ref().is_none_or(|mask| mask.contains(slot))
-                && !self.is_hit(slot)
-            {
+            if self.is_allowed(slot) && !self.is_hit(slot) {
                 self.scored_count += 1;
                 let distance = self
                     .query
@@ -95,6 +86,8 @@ impl Reranker for BestHits<'_> {
 
     fn is_allowed(&self, slot: Slot) -> bool {
         self.visible.contains(slot)
+            && self.sample.excluded_slot != Some(slot)
+            && (self.sample.mask.as_ref()).is_none_or(|mask| mask.contains(slot))
     }
 
     fn is_hit(&self, slot: Slot) -> bool {
@@ -232,8 +225,12 @@ impl<I: TestedIndex> Fixture<I> {
 
     /// Returns the mean number of rows that a search scores exactly.
     pub fn count_scored_rows(&self, queries: &[Vec<f32>]) -> usize {
+        self.count_scored_rows_at_work(queries, None)
+    }
+
+    pub fn count_scored_rows_at_work(&self, queries: &[Vec<f32>], work: Option<f32>) -> usize {
         let counts = queries.iter().map(|query| {
-            self.run_search(&create_query(query), None, None)
+            self.run_search(&create_query(query), work, None)
                 .scored_count
         });
         counts.sum::<usize>() / queries.len()

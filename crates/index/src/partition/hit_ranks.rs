@@ -6,7 +6,6 @@ use tidegate_store::Slot;
 use super::layer::{Entry, Summary};
 use super::tree::Tree;
 use crate::stopping::{Features, HitGaps, to_feature};
-use crate::vector_index::Reranker;
 
 /// Differences of distances below this share of the last hit's are rounding errors.
 const MIN_RELATIVE_GAP: f32 = 1e-5;
@@ -55,11 +54,11 @@ impl HitRanks {
         &mut self,
         lists: &Candidates,
         summaries: &[Summary],
-        reranker: &dyn Reranker,
+        is_hit: impl Fn(Slot) -> bool,
     ) {
         let first_rank = self.list_scores.len();
         self.list_scores.extend(lists.get_scores());
-        let is_hit = |entry: &(Slot, u32)| reranker.is_hit(entry.0);
+        let is_hit = |entry: &(Slot, u32)| is_hit(entry.0);
         self.hit_entries.retain(is_hit);
         for (slot, block) in self.new_entries.drain(..).filter(is_hit) {
             let index = summaries.iter().position(|list| list.has_block(block));

@@ -6,6 +6,8 @@
 //! once, and each *region* of lists gets new centroids from k-means when it has nearly doubled or drifted.
 //! With a thread pool, a [`bulk`] build or load trains many regions at once instead.
 //!
+//! Long vectors are first reduced to a learned [`subspace`], if that keeps most of their distances.
+//!
 //! A search descends with a beam, scans the nearest lists and submits the best estimates for exact
 //! scoring. It takes no lock. A row that moves is first added at its destination, and is removed
 //! from its source only after every search that began earlier has ended, so no search misses it.
@@ -42,6 +44,10 @@ mod scaling;
 mod scanner;
 mod search;
 mod shrinking;
+mod subspace;
+#[cfg(test)]
+mod subspace_tests;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod training;
@@ -59,6 +65,7 @@ use tidegate_kernels::Rotation;
 use tidegate_store::Slot;
 
 use self::outliers::Outliers;
+use self::succession::{MOVED_ROWS_PER_STEP, Succession};
 use self::tree::Tree;
 use self::writer::Generation;
 use crate::image::{ImageSink, ImageSource};
@@ -74,6 +81,8 @@ pub struct PartitionIndex {
     generation: Mutex<Generation>,
     /// Absent in the index that holds the outliers of another.
     outliers: Option<Outliers>,
+    /// Is locked after `generation`. Unused in an index of outliers, which keeps all dimensions.
+    succession: Mutex<Succession>,
     memory_bytes: AtomicUsize,
 }
 
@@ -81,7 +90,7 @@ impl PartitionIndex {
     /// Creates an empty index for vectors of `dimension` values.
     pub fn new(dimension: usize, metric: Metric) -> Self {
         Self::from_tree(
-            Tree::new(Rotation::new(dimension), metric),
+            Tree::new(Rotation::new(dimension), metric, None),
             Some(Outliers::default()),
         )
     }
@@ -92,6 +101,7 @@ impl PartitionIndex {
             outliers,
             tree: ArcSwap::new(Arc::clone(&generation.tree)),
             generation: Mutex::new(generation),
+            succession: Mutex::default(),
             memory_bytes: AtomicUsize::new(0),
         }
     }
@@ -105,7 +115,9 @@ impl PartitionIndex {
         }
         let outlier_bytes = self.outliers.as_ref().map_or(0, Outliers::get_memory_bytes);
         self.memory_bytes.store(
-            generation.get_memory_bytes() + outlier_bytes,
+            generation.get_memory_bytes()
+                + outlier_bytes
+                + self.succession.lock().get_memory_bytes(),
             Ordering::Relaxed,
         );
         result
@@ -118,6 +130,9 @@ impl PartitionIndex {
     ) -> io::Result<SlotSet> {
         self.update(|generation| {
             let slots = load(generation)?;
+            self.succession
+                .lock()
+                .postpone_review(generation.state.get_vector_count());
             if let Some(outliers) = &self.outliers {
                 outliers.load_rows(generation, context);
             }
@@ -129,6 +144,11 @@ impl PartitionIndex {
 impl VectorIndex for PartitionIndex {
     fn insert(&self, slots: &[Slot], context: UpdateContext<'_>) {
         self.update(|generation| {
+            if self.outliers.is_some() {
+                self.succession
+                    .lock()
+                    .prepare_insertion(generation, slots, context);
+            }
             generation.insert_rows(Slot::as_numbers(slots), context);
             if let Some(outliers) = &self.outliers {
                 outliers.add_rows(slots, generation, context);
@@ -137,7 +157,14 @@ impl VectorIndex for PartitionIndex {
     }
 
     fn prepare_build(&self, missing_slots: &SlotSet, context: UpdateContext<'_>) -> bool {
-        self.update(|generation| (generation.create_writer(context)).advance_build(missing_slots))
+        self.update(|generation| {
+            self.succession
+                .lock()
+                .prepare_build(generation, missing_slots, context);
+            generation
+                .create_writer(context)
+                .advance_build(missing_slots)
+        })
     }
 
     fn remove(&self, slots: &[Slot], context: UpdateContext<'_>) {
@@ -145,6 +172,7 @@ impl VectorIndex for PartitionIndex {
             generation
                 .create_writer(context)
                 .remove_rows(Slot::as_numbers(slots));
+            self.succession.lock().remove_rows(slots, context);
             if let Some(outliers) = &self.outliers {
                 outliers.remove_rows(slots, generation, context);
             }
@@ -162,10 +190,13 @@ impl VectorIndex for PartitionIndex {
 
     fn train(&self, context: UpdateContext<'_>) -> bool {
         self.update(|generation| {
-            generation
-                .create_writer(context)
-                .advance_training()
-                .is_some()
+            self.succession
+                .lock()
+                .move_rows(generation, MOVED_ROWS_PER_STEP, context)
+                || generation
+                    .create_writer(context)
+                    .advance_training()
+                    .is_some()
         })
     }
 
@@ -199,7 +230,7 @@ impl VectorIndex for PartitionIndex {
         context: UpdateContext<'_>,
     ) -> io::Result<SlotSet> {
         self.load_rows(context, |generation| {
-            generation.create_writer(context).load_image(state, source)
+            generation.load_image(state, source, context)
         })
     }
 

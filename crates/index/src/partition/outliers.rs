@@ -1,6 +1,6 @@
 //! A second index for the rows that no centroid represents.
 //!
-//! The *isolation* of a vector is its distance from its nearest centroid, and an *outlier* is far more
+//! The *isolation* of a vector is its distance from its nearest centroid, its remainder included, and an *outlier* is far more
 //! isolated than most rows. Its lists rank behind those of any topic that is slightly similar to a
 //! query, even if it is the best hit by far, and no feature of that search shows the miss.
 //!
@@ -88,7 +88,7 @@ impl Outliers {
         };
         let distance = squared_distance.sqrt();
         threshold > 0.0
-            && (distance / unit > threshold
+            && (distance.hypot(tree.describe_query(query).norm) / unit > threshold
                 || distance > MAX_RADIUS_RATIO * estimate_radius(tree, list))
     }
 
@@ -239,7 +239,11 @@ impl Outliers {
     ) {
         if !outliers.is_empty() {
             let create_index = || {
-                let tree = Tree::new(generation.tree.rotation.clone(), generation.tree.metric);
+                let tree = Tree::new(
+                    generation.tree.rotation.clone(),
+                    generation.tree.metric,
+                    None,
+                );
                 SubsetIndex::new(Box::new(PartitionIndex::from_tree(tree, None)))
             };
             self.index
@@ -277,12 +281,20 @@ fn measure_isolations(Generation { tree, state }: &Generation, slots: &[Slot]) -
     for slots in slots.chunks(4 * PREFETCH_DISTANCE) {
         let locations = slots.iter().flat_map(iter_locations);
         locations.for_each(|location| layer.prefetch_norm(location));
+        let get_first_entry = |slot| Some(layer.locate_entry(iter_locations(slot).next()?));
+        if tree.subspace.is_some() {
+            (slots.iter().filter_map(get_first_entry)).for_each(|entry| layer.prefetch_item(entry));
+        }
         isolations.extend(slots.iter().map(|slot| {
             let distances = iter_locations(slot).map(|location| {
                 layer.get_residual_norm(layer.locate_entry(location))
                     / get_isolation_unit(tree, location.get_list())
             });
-            distances.fold(f32::NAN, f32::min)
+            let distance = distances.fold(f32::NAN, f32::min);
+            match tree.subspace.as_ref().and_then(|_| get_first_entry(slot)) {
+                Some(entry) => distance.hypot(tree.get_remainder_norm(entry)),
+                None => distance,
+            }
         }));
     }
     isolations

@@ -135,7 +135,7 @@ impl Generation {
     /// Replaces the whole tree in one step. Ordinary magnitudes never need this.
     fn change_scale(&mut self, scale: f32, context: UpdateContext<'_>) {
         let slots = Vec::from_iter(self.state.slots.iter());
-        *self = Self::new(self.tree.create_empty());
+        *self = Self::new(self.tree.create_empty(None));
         self.tree.set_scale(scale);
         self.create_writer(context)
             .insert_rows(Slot::as_numbers(&slots));

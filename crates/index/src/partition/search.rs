@@ -1,4 +1,7 @@
 //! One search: choose lists, scan them, and submit the best estimates for exact scoring.
+//!
+//! A search in a subspace is *deferred*: its rounds see only estimates, and one batch of rows is scored at its
+//! end. If that contradicts the estimates, the rounds are repeated with exact scores after each.
 
 use std::cell::RefCell;
 
@@ -76,18 +79,27 @@ const COARSE_MARGIN_REDUCTION: f32 = 1.2;
 const BASE_CANDIDATE_COUNT: f32 = 60.0;
 const CANDIDATES_PER_HIT: f32 = 8.0;
 
+/// For a typical query, a scan in a subspace has smaller errors than one of as many other signs. So a deferred
+/// search keeps this share of the candidates, and its later rounds have a narrower margin.
+const DEFERRED_CANDIDATE_RATIO: f32 = 0.55;
+const DEFERRED_MARGIN_REDUCTION: f32 = 0.4;
+
 /// Candidates in one call to the reranker. Their cache misses overlap, but a shorter batch
 /// lowers the bound sooner, which matters more for long vectors.
 const RERANK_BATCH_VALUE_COUNT: usize = 8_192;
 const MIN_RERANK_BATCH_LENGTH: usize = 20;
 const MAX_RERANK_BATCH_LENGTH: usize = 40;
 
-/// The rows for each hit in a batch of disk reads, before and after there are `k` hits.
-const FIRST_COLD_BATCH_RATIO: f32 = 1.4;
-const LATER_COLD_BATCH_RATIO: f32 = 0.8;
+/// The rows for each hit in a batch of estimates: before and after there are `k` hits, and in a deferred search.
+const FIRST_BATCH_RATIO: f32 = 1.4;
+const LATER_BATCH_RATIO: f32 = 0.8;
+const DEFERRED_BATCH_RATIO: f32 = 3.2;
 
-/// A disk read costs more than the lists that make up for a narrower margin.
-const COLD_MARGIN_REDUCTION: f32 = 0.2;
+/// Scoring a long vector costs more than the lists that make up for a narrower margin.
+const ESTIMATE_MARGIN_REDUCTION: f32 = 0.2;
+
+/// The `k`-th estimate tends to be below the `k`-th distance, so comparisons with it need a wider margin.
+const SUBSPACE_MARGIN_INCREASE: f32 = 0.45;
 
 /// A result this many standard errors worse than the best dropped candidate means that too few were
 /// kept: either the reranker rejected them, or very many rows lie at nearly the same distance.
@@ -147,17 +159,20 @@ pub(super) fn search_tree(
     SCRATCHES.with(|scratches| {
         let scratch = &mut *scratches[usize::from(outliers.is_some())].borrow_mut();
         scratch.hit_ranks.clear();
-        scratch.estimates.clear();
-        scratch.vector.resize(tree.get_dimension(), 0.0);
         let scale = QueryScale::new(tree, query.vector);
-        let rounded_hash = reranker.get_rounded_query().map(|vector| {
-            tree.rotate_scaled(vector, scale.vector_factor, &mut scratch.vector);
-            VectorHash::new(&scratch.vector)
-        });
-        tree.rotate_scaled(query.vector, scale.vector_factor, &mut scratch.vector);
-        let hash = rounded_hash.unwrap_or_else(|| VectorHash::new(&scratch.vector));
+        let vectors = match reranker.get_rounded_query() {
+            Some(rounded_vector) => &[query.vector, rounded_vector][..],
+            None => &[query.vector],
+        };
+        tree.convert_queries(vectors, scale.vector_factor, &mut scratch.vector);
+        let hash = VectorHash::new(&scratch.vector[scratch.vector.len() - tree.get_dimension()..]);
+        scratch.vector.truncate(tree.get_dimension());
+        scratch
+            .estimates
+            .reset(tree.describe_query(&scratch.vector));
         let exact_matches = tree.exact_matches.load();
         exact_matches.prefetch_bucket(hash);
+        let is_deferred = scratch.estimates.remainder.is_typical;
         let mut search = Search {
             tree,
             query,
@@ -168,11 +183,18 @@ pub(super) fn search_tree(
             strictness: rule.get_strictness(),
             needs_final_hits: rule.needs_final_hits(),
             is_outlier: false,
+            is_deferred,
             requested_group_count: 0,
             recent_slots: [Slot::NONE; RECENT_SLOT_COUNT],
         };
-        search.run_rounds(outliers, rule);
+        let is_finished = search.run_rounds(outliers, rule);
+        let was_deferred = search.is_deferred;
         search.rerank_postponed_rows();
+        if is_finished && was_deferred && !search.is_deferred {
+            search.scratch.hit_ranks.clear();
+            search.requested_group_count = 0;
+            search.run_rounds(None, rule);
+        }
         for slot in exact_matches.find_slots(hash) {
             if query
                 .allowed_slots
@@ -232,6 +254,12 @@ fn compute_error_margin(strictness: f32) -> f32 {
     ERROR_MARGIN + 0.4 * strictness.log2()
 }
 
+/// Returns `strictness` for a search that has scanned `list_count` lists.
+fn adapt_strictness(strictness: f32, list_count: usize) -> f32 {
+    let work = (list_count as f32 / FIRST_ROUND_LENGTH as f32).max(1.0);
+    strictness + work.powf(STRICTNESS_EXPONENT) - 1.0
+}
+
 struct Search<'a> {
     tree: &'a Tree,
     query: &'a IndexQuery<'a>,
@@ -247,30 +275,35 @@ struct Search<'a> {
     needs_final_hits: bool,
     /// See [`Progress::is_outlier`].
     is_outlier: bool,
+    /// Whether the rounds use the estimated hits instead of the reranker's.
+    is_deferred: bool,
     requested_group_count: usize,
     /// A direct-mapped cache of the slots that were submitted.
     recent_slots: [Slot; RECENT_SLOT_COUNT],
 }
 
 impl Search<'_> {
-    /// Scans lists until the stopping rule or the reranker ends the search.
-    fn run_rounds(&mut self, outliers: Option<&Outliers>, rule: &mut dyn StoppingRule) {
+    /// Scans lists until the stopping rule or the reranker ends the search. Returns `false` if the reranker did.
+    fn run_rounds(&mut self, outliers: Option<&Outliers>, rule: &mut dyn StoppingRule) -> bool {
         let (tree, query, layer) = (self.tree, self.query, &self.tree.layers[0]);
         let is_scaled = self.start_descent();
         if !self.take_lists(FIRST_ROUND_LENGTH) {
-            return;
+            return false;
         }
         if let Some(filter) = query.allowed_slots {
             let lists = self.scratch.descent.lists.get_items();
             self.hit_rank = query.k as f32
                 / estimate_local_fraction(layer, lists, |slots, _| filter.retain_slots(slots));
             if !self.reranker.accept_rank(self.hit_rank) {
-                return;
+                return false;
             }
         }
         let distances = self.create_routing_distances(is_scaled);
         if let Some(outliers) = outliers {
             self.search_outliers(outliers);
+        }
+        if self.is_deferred {
+            self.start_estimates();
         }
         if tree.metric == Metric::Dot {
             self.scan_bands((FIRST_ROUND_LENGTH as f32 * self.strictness) as usize);
@@ -280,16 +313,24 @@ impl Search<'_> {
             while !self.scan_lists(std::mem::take(&mut is_first_scan)) {
                 self.hit_rank *= RETRY_GROWTH;
                 if is_cancelled() || !self.reranker.accept_rank(self.hit_rank) {
-                    return;
+                    return false;
                 }
             }
             let Scratch {
                 hit_ranks,
                 descent,
                 row_scanner,
+                estimates,
                 ..
             } = self.scratch;
-            hit_ranks.finish_round(&descent.lists, row_scanner.get_summaries(), self.reranker);
+            hit_ranks.finish_round(
+                &descent.lists,
+                row_scanner.get_summaries(),
+                |slot| match self.is_deferred {
+                    true => estimates.is_hit(slot),
+                    false => self.reranker.is_hit(slot),
+                },
+            );
             let scanned_count = hit_ranks.get_list_count();
             let missing_count = self.count_missing_lists(missing_list_count);
             missing_list_count = Some(missing_count);
@@ -297,10 +338,52 @@ impl Search<'_> {
                 true => Some((scanned_count / 2).max(missing_count as usize)),
                 false => self.plan_round(rule, self.adapt_to_last_hit(distances)),
             };
-            if is_cancelled() || !length.is_some_and(|length| self.take_lists(length)) {
-                return;
+            if is_cancelled() {
+                return false;
+            }
+            if !length.is_some_and(|length| self.take_lists(length)) {
+                return true;
             }
         }
+    }
+
+    /// Gives the estimates the hits that the reranker has before the first scan.
+    fn start_estimates(&mut self) {
+        let mut distances = std::mem::take(&mut self.scratch.hit_distances);
+        distances.clear();
+        self.reranker.list_distances(&mut distances);
+        let scores = SmallVec::<[f32; 16]>::from_iter(
+            distances
+                .iter()
+                .map(|&distance| self.convert_distance(distance)),
+        );
+        let bound = self.get_score_bound();
+        self.scratch
+            .estimates
+            .set_initial_hits(scores.into_iter(), bound);
+        self.scratch.hit_distances = distances;
+        self.is_deferred = !self.is_outlier;
+    }
+
+    /// Finds the best rows by their estimates, among those that the reranker would accept.
+    fn update_estimated_hits(&mut self) {
+        let (tree, query, reranker) = (self.tree, self.query, &*self.reranker);
+        let Scratch {
+            estimates, slots, ..
+        } = self.scratch;
+        let batch_length = (self.hit_rank as u32 as usize).max(query.k);
+        estimates.update_hits(
+            [query.k, batch_length],
+            |item| tree.copy_sets.get_owner(item),
+            slots,
+            |slots| {
+                query
+                    .allowed_slots
+                    .inspect(|filter| filter.retain_slots(slots));
+                slots.retain(|&slot| reranker.is_allowed(slot) && !reranker.is_hit(slot));
+            },
+        );
+        self.is_deferred &= estimates.get_bound().is_finite();
     }
 
     /// Returns how many of the [`MIN_ALLOWED_LIST_COUNT`] lists the search lacks after this round.
@@ -440,6 +523,10 @@ impl Search<'_> {
         let scale = if is_scaled { COSINE_ROUTING_SCALE } else { 1.0 };
         routing_vector.clear();
         routing_vector.extend(vector.iter().map(|value| value * scale));
+        if let Some(subspace) = &tree.subspace {
+            let pairs = routing_vector.iter_mut().zip(&subspace.zero_head);
+            pairs.for_each(|(value, zero)| *value -= (scale - 1.0) * zero);
+        }
         descent.scanner.set_query(tree, routing_vector, scoring);
         descent.start(tree, None);
         is_scaled
@@ -469,29 +556,45 @@ impl Search<'_> {
         rule: &mut dyn StoppingRule,
         distances: RoutingDistances,
     ) -> Option<usize> {
-        let (exact_bound, bound) = (
-            self.reranker.get_precise_distance_bound(),
-            self.get_score_bound(),
-        );
+        let bound = match self.is_deferred {
+            true => self.scratch.estimates.get_bound(),
+            false => self.get_score_bound(),
+        };
         let Scratch {
             vector,
             hit_ranks,
             hit_distances,
             descent,
+            estimates,
             ..
         } = self.scratch;
         hit_distances.clear();
         self.reranker.list_distances(hit_distances);
         let features = bound.is_finite().then(|| {
             let (hit_distance, list_offset) = distances.convert_bound(bound);
-            // The change of `hit_distance` for each unit of exact distance.
-            let slope = self.distance_factor
-                * match (distances, self.tree.metric) {
-                    (RoutingDistances::Cosine, _) => 2.0 * f64::from(COSINE_ROUTING_SCALE),
-                    (_, Metric::Cosine) => 2.0,
-                    _ => 1.0,
-                };
-            let gaps = HitGaps::new(hit_distances, exact_bound, f64::from(hit_distance) / slope);
+            // The change of `hit_distance` for each unit of score.
+            let slope = match distances {
+                RoutingDistances::Cosine => f64::from(COSINE_ROUTING_SCALE),
+                _ => 1.0,
+            };
+            let unit = f64::from(hit_distance) / slope;
+            let (gaps, hit_count) = if self.is_deferred {
+                let scores =
+                    SmallVec::<[f64; 16]>::from_iter(estimates.iter_hit_scores().map(f64::from));
+                (HitGaps::new(&scores, bound.into(), unit), scores.len())
+            } else {
+                let score_factor = self.distance_factor
+                    * if self.tree.metric == Metric::Cosine {
+                        2.0
+                    } else {
+                        1.0
+                    };
+                let exact_bound = self.reranker.get_precise_distance_bound();
+                (
+                    HitGaps::new(hit_distances, exact_bound, unit / score_factor),
+                    hit_distances.len(),
+                )
+            };
             let distance_unit = match self.tree.metric {
                 Metric::Cosine => 1.0,
                 Metric::L2 => compute_dot(vector, vector) + hit_distance,
@@ -502,7 +605,7 @@ impl Search<'_> {
                 }
             };
             hit_ranks.compute_features(
-                hit_distances.len(),
+                hit_count,
                 &gaps,
                 [hit_distance, list_offset, distance_unit],
                 &descent.frontiers[0],
@@ -590,7 +693,7 @@ impl Search<'_> {
     /// Scans the lists of a round and reranks their best rows. Returns whether it kept enough
     /// candidates.
     fn scan_lists(&mut self, is_first_scan: bool) -> bool {
-        let (layer, bound) = (&self.tree.layers[0], self.get_score_bound());
+        let (layer, bound) = (&self.tree.layers[0], self.get_head_bound());
         let is_split = layer.format.get_refinement_word_count() > 0;
         let Scratch {
             descent,
@@ -600,11 +703,15 @@ impl Search<'_> {
             ..
         } = self.scratch;
         let list_count = hit_ranks.get_list_count() + descent.lists.get_items().len();
-        let work = (list_count as f32 / FIRST_ROUND_LENGTH as f32).max(1.0);
-        let strictness = self.strictness + work.powf(STRICTNESS_EXPONENT) - 1.0;
+        let strictness = adapt_strictness(self.strictness, list_count);
+        let (candidate_ratio, margin_reduction) = match self.is_deferred {
+            true => (DEFERRED_CANDIDATE_RATIO, DEFERRED_MARGIN_REDUCTION),
+            false => (1.0, 0.0),
+        };
         let entry_count = (descent.lists.get_items().len() * layer.max_length) as f32;
-        let candidate_count =
-            (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * self.hit_rank) * strictness.sqrt();
+        let candidate_count = (BASE_CANDIDATE_COUNT + CANDIDATES_PER_HIT * self.hit_rank)
+            * strictness.sqrt()
+            * candidate_ratio;
         let margin = compute_error_margin(strictness);
         // The first scan of split codes only ranks them, so its narrower margin meets no limit.
         let is_coarse = is_split && is_first_scan;
@@ -619,7 +726,7 @@ impl Search<'_> {
                 - if is_coarse {
                     COARSE_MARGIN_REDUCTION
                 } else {
-                    0.0
+                    margin_reduction
                 },
         };
         rows.reset(if is_coarse { f32::INFINITY } else { bound });
@@ -627,7 +734,7 @@ impl Search<'_> {
         record_entries(row_scanner.count_entries());
         let (limit, sample_entry) = (rows.get_limit(), rows.get_items().last().copied());
         let has_enough_candidates = |search: &mut Self| {
-            let bound = search.get_score_bound();
+            let bound = search.get_head_bound();
             let needs_more_candidates = limit < bound
                 && limit
                     + sample_entry.map_or(0.0, |entry| {
@@ -636,15 +743,24 @@ impl Search<'_> {
                     < bound;
             !needs_more_candidates || candidate_count > entry_count
         };
-        if !is_split || !self.reranker.is_cold() {
+        if !is_split {
             self.rerank_rows();
             return has_enough_candidates(self);
         }
         self.collect_estimates(margin);
-        // The unlikely rows wait for the last round, whose bound excludes many of them.
-        self.rerank_estimates(0.0);
-        if !self.needs_final_hits && has_enough_candidates(self) {
-            return true;
+        let is_postponed = if self.tree.subspace.is_some() {
+            self.update_estimated_hits();
+            self.is_deferred
+        } else {
+            // The unlikely rows wait for the last round, whose bound excludes many of them.
+            self.rerank_estimates(0.0);
+            true
+        };
+        if is_postponed && !self.needs_final_hits {
+            let has_enough = has_enough_candidates(self);
+            if has_enough || self.is_deferred {
+                return has_enough;
+            }
         }
         self.rerank_postponed_rows();
         has_enough_candidates(self)
@@ -663,20 +779,36 @@ impl Search<'_> {
         let entries = rows.get_items().iter().map(|&entry| Entry(entry));
         hit_ranks.add_entries(self.tree, rows.get_items());
         let scores = rows.get_scores().iter().zip(&row_scanner.standard_errors);
+        let remainder = estimates.remainder;
         estimates.add_estimates(
             entries
                 .zip(scores)
-                .map(|(entry, (score, &standard_error))| Estimate {
-                    item: layer.get_item(entry),
-                    entry,
-                    score: score + margin * standard_error,
-                    standard_error,
+                .map(|(entry, (score, &standard_error))| {
+                    let score = score + margin * standard_error;
+                    let [remainder_distance, remainder_error] =
+                        remainder.estimate_distance(score, self.tree.get_remainder_norm(entry));
+                    Estimate {
+                        item: layer.get_item(entry),
+                        entry,
+                        score,
+                        standard_error,
+                        remainder_distance,
+                        remainder_error,
+                    }
                 }),
         );
     }
 
     fn rerank_postponed_rows(&mut self) {
-        self.rerank_estimates(compute_error_margin(self.strictness) - COLD_MARGIN_REDUCTION);
+        if self.scratch.estimates.is_empty() {
+            return;
+        }
+        let offset = match self.tree.subspace {
+            Some(_) => SUBSPACE_MARGIN_INCREASE,
+            None => -ESTIMATE_MARGIN_REDUCTION,
+        };
+        let strictness = adapt_strictness(self.strictness, self.scratch.hit_ranks.get_list_count());
+        self.rerank_estimates(compute_error_margin(strictness) + offset);
     }
 
     /// Submits the rows whose estimates are within `margin` standard errors of entering the result.
@@ -684,10 +816,10 @@ impl Search<'_> {
         let mut submitted_count = 0;
         loop {
             let bound = self.get_score_bound();
-            let ratio = if bound.is_finite() {
-                LATER_COLD_BATCH_RATIO
-            } else {
-                FIRST_COLD_BATCH_RATIO
+            let ratio = match (self.tree.subspace.is_some(), bound.is_finite()) {
+                (true, _) => DEFERRED_BATCH_RATIO,
+                (false, true) => LATER_BATCH_RATIO,
+                (false, false) => FIRST_BATCH_RATIO,
             };
             // Batches grow if the filter rejects many rows, or many lie within the error.
             let length = ((ratio * self.hit_rank).ceil() as u32 as usize).max(submitted_count / 2);
@@ -702,6 +834,9 @@ impl Search<'_> {
             submitted_count += slots.len();
             let copy_sets = extract_copy_sets(slots);
             self.rerank_slots(copy_sets);
+            let bound = self.get_score_bound();
+            self.scratch.estimates.record_exact_bound(bound);
+            self.is_deferred &= !self.scratch.estimates.has_excess();
         }
     }
 
@@ -715,6 +850,22 @@ impl Search<'_> {
     /// Returns the score that a row must beat to enter the result.
     fn get_score_bound(&self) -> f32 {
         self.convert_distance(self.reranker.get_precise_distance_bound())
+    }
+
+    /// Returns that score for the part of a row that the tree holds.
+    fn get_head_bound(&self) -> f32 {
+        // Among typical rows, the margin of the scanned codes covers the remainders too.
+        let margin = || {
+            compute_error_margin(self.strictness)
+                - if self.is_deferred { ERROR_MARGIN } else { 0.0 }
+        };
+        match self.tree.subspace {
+            Some(_) => self
+                .scratch
+                .estimates
+                .get_head_bound(self.get_score_bound(), margin()),
+            None => self.get_score_bound(),
+        }
     }
 
     /// Returns the score of a row at the exact `distance`.

@@ -63,7 +63,7 @@ impl Structure<'_> {
         };
         let query = IndexQuery {
             vector: criteria.query.get_vector(),
-            k: hits.get_index_k(),
+            k: hits.criteria.k,
             allowed_slots,
             match_fraction,
         };

@@ -84,11 +84,6 @@ impl<'a> TopHits<'a> {
         hits
     }
 
-    /// Returns the number of rows that an index must find.
-    pub fn get_index_k(&self) -> usize {
-        self.criteria.k + usize::from(self.criteria.excluded_slot.is_some())
-    }
-
     /// Declares that `k` rows outside this table are nearer than `distance`.
     pub fn set_distance_bound(&mut self, distance: f64) {
         self.external_bound = Some(distance);
@@ -327,11 +322,9 @@ impl Reranker for TopHits<'_> {
     fn is_allowed(&self, slot: Slot) -> bool {
         let Criteria { table, filter, .. } = self.criteria;
         table.is_visible(slot)
+            && self.criteria.excluded_slot != Some(slot)
+            && self.mask.is_none_or(|mask| mask.contains(slot))
             && filter.is_none_or(|filter| yield_thread().is_ok() && is_match(table, slot, filter))
-    }
-
-    fn is_cold(&self) -> bool {
-        self.criteria.table.is_cold()
     }
 
     fn get_rounded_query(&self) -> Option<&[f32]> {

@@ -276,10 +276,6 @@ impl Reranker for Renumbered<'_, &mut dyn Reranker> {
         self.inner.is_allowed(self.subset.get_table_slot(slot))
     }
 
-    fn is_cold(&self) -> bool {
-        self.inner.is_cold()
-    }
-
     fn get_rounded_query(&self) -> Option<&[f32]> {
         self.inner.get_rounded_query()
     }

@@ -264,7 +264,7 @@ impl FlatIndex {
             });
         let chunks = SmallVec::<[_; 16]>::from_iter(chunks);
         prefetch_chunks(&chunks);
-        let (vector, k) = (hits.criteria.query.get_vector(), hits.get_index_k());
+        let (vector, k) = (hits.criteria.query.get_vector(), hits.criteria.k);
         let query = self.quantizer.prepare_query(vector, margin_factor);
         query.is_some_and(|query| {
             record_entries(slots.len());

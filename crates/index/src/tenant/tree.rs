@@ -68,7 +68,7 @@ impl TenantTree {
     ) {
         let query = IndexQuery {
             vector: hits.criteria.query.get_vector(),
-            k: hits.get_index_k(),
+            k: hits.criteria.k,
             allowed_slots,
             match_fraction,
         };

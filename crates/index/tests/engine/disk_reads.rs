@@ -29,7 +29,7 @@ fn a_failed_search_ends_after_its_first_round() {
 }
 
 #[test]
-fn searches_of_a_cold_table_keep_their_recall_with_fewer_rows() {
+fn searches_of_a_cold_table_keep_their_recall() {
     const ROW_COUNT: usize = 4_000;
     let rows = TextLikeGenerator::new(512, 1).generate_rows(0, ROW_COUNT + 150);
     let vectors = Vec::from_iter(rows.values.chunks(rows.dimension).map(<[f32]>::to_vec));
@@ -39,20 +39,8 @@ fn searches_of_a_cold_table_keep_their_recall_with_fewer_rows() {
         format!(r#"{{"group":{}}}"#, index % 4)
     });
     fixture.wait_for_calibration();
-    let (view, mut row_counts) = (fixture.open_view(), [0, 0]);
-    // The two states alternate, because calibration continues meanwhile.
-    for vector in queries {
-        for is_cold in [false, true] {
-            while view.is_cold() != is_cold {
-                view.record_disk_use(is_cold);
-            }
-            SearchCost::take_from_thread();
-            assert_eq!(search_numbers(&view, &build_query(vector, 10)).len(), 10);
-            row_counts[usize::from(is_cold)] += SearchCost::take_from_thread().row_count.min(100);
-        }
-    }
-    assert!(row_counts[1] < row_counts[0] * 9 / 10, "{row_counts:?}");
-    // A cold table also keeps larger searches off the bulk threads.
+    let view = fixture.open_view();
+    // A cold table keeps larger searches off the bulk threads.
     let count_interactive_k = |is_cold| {
         while view.is_cold() != is_cold {
             view.record_disk_use(is_cold);

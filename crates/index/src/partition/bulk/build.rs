@@ -37,7 +37,7 @@ const ROWS_PER_ADDED_LIST: usize = 16;
 /// A step waits this long for the end of k-means.
 const POLL_TIMEOUT: Duration = Duration::from_millis(2);
 /// With this much more than the entries' bytes, the projected rows would be the peak of memory.
-const MAX_EXTRA_ROW_BYTES: usize = 48;
+const MAX_EXTRA_ROW_BYTES: usize = 56;
 
 pub(super) struct Build {
     projection: Projection,

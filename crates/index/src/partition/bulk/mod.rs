@@ -5,7 +5,7 @@
 //! - Either way, rows find their lists in batches, through a [projected copy](tree_router) of the tree.
 //!
 //! The projection only proposes clusters and lists. Centroids, the choice among the proposed lists and the
-//! entries use all dimensions. Rows that the projection cannot tell apart, or of which it loses too much,
+//! entries use all dimensions of the tree. Rows that the projection cannot tell apart, or of which it loses too much,
 //! are left to the tree's own descent, splits and regional training.
 //!
 //! `journal/decisions/indexes/bulk-build.md` has the measurements.
@@ -26,6 +26,7 @@ use tidegate_kernels::{Int8Matrix, Projection, compute_dot};
 use self::build::Build;
 pub(super) use self::tree_router::TreeRouter;
 use super::layer::Band;
+use super::subspace::PROJECTION_BATCH_LENGTH;
 use super::tree::Tree;
 use super::writer::Writer;
 use crate::slot_set::SlotSet;
@@ -36,8 +37,6 @@ const MIN_ROW_COUNT: usize = 24_576;
 const PROJECTION_SAMPLE_LENGTH: usize = 4_096;
 /// The vectors that one thread reads at a time.
 const READ_BATCH_LENGTH: usize = 128;
-/// This many stay in the cache between the steps of their projection.
-const PROJECTION_BATCH_LENGTH: usize = 32;
 
 /// Rounding adds about 0.0002 times a projected row's squared norm to its distances. They are *resolved*
 /// above this share.
@@ -114,7 +113,10 @@ impl RowSource<'_> {
         let mut batches: Vec<_> = batches.collect();
         // The first vectors test the projection, and must not all be the oldest rows.
         batches.sort_by_key(|vectors| hash(vectors[0].to_bits()));
-        let axis_count = (dimension / 3).next_multiple_of(32).clamp(64, 512);
+        let axis_count = match self.tree.subspace {
+            Some(_) => dimension,
+            None => (dimension / 3).next_multiple_of(32).clamp(64, 512),
+        };
         Projection::train(dimension, &batches.concat(), axis_count)
     }
 

@@ -25,9 +25,11 @@ use crate::partition::exact_matches::VectorHash;
 use crate::partition::layer::{Band, LOCATION_STRIDE, Layer, Location, MAX_LIST_LENGTH};
 use crate::partition::parallel::count_shards;
 use crate::partition::rebuild::ListImage;
+use crate::partition::subspace::Subspace;
 use crate::partition::tree::{LEVEL_COUNT, Tree};
-use crate::partition::writer::Writer;
+use crate::partition::writer::{Generation, Writer};
 use crate::slot_set::{BitSet, SlotSet};
+use crate::vector_index::UpdateContext;
 
 /// A location with this position is a reservation, and has the id of a list in place of its number.
 const RESERVED_POSITION: usize = LOCATION_STRIDE - 1;
@@ -204,14 +206,32 @@ impl PendingJournals {
     }
 }
 
-impl Writer<'_> {
+impl Generation {
     /// Loads the image with `state` in its header, and returns the slots that the tree now holds.
     pub(in crate::partition) fn load_image(
         &mut self,
         state: &[u8],
         source: &dyn ImageSource,
+        context: UpdateContext<'_>,
     ) -> io::Result<SlotSet> {
-        let saved: SavedTree = postcard::from_bytes(state).map_err(io::Error::other)?;
+        let (saved, bytes) = postcard::take_from_bytes(state).map_err(io::Error::other)?;
+        if !bytes.is_empty() {
+            let dimension = self.tree.rotation.get_padded_dimension();
+            let subspace =
+                Subspace::from_bytes(bytes, self.tree.metric, dimension).ok_or_else(|| {
+                    io::Error::other(format!(
+                        "{} bytes are no subspace of {dimension} dimensions",
+                        bytes.len()
+                    ))
+                })?;
+            *self = Self::new(self.tree.create_empty(Some(subspace)));
+        }
+        self.create_writer(context).load_parts(saved, source)
+    }
+}
+
+impl Writer<'_> {
+    fn load_parts(&mut self, saved: SavedTree, source: &dyn ImageSource) -> io::Result<SlotSet> {
         let (tree, expected) = (self.tree, get_layout(self.tree));
         if saved.layout != expected {
             let message = format!("the layout is {:?}, expected {expected:?}", saved.layout);

@@ -57,7 +57,7 @@ impl ImageState {
     }
 }
 
-/// What the header of an image holds.
+/// What the header of an image holds. The tree's subspace follows it, if there is one.
 #[derive(Serialize, Deserialize)]
 struct SavedTree {
     layout: [usize; 4],

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::take;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytemuck::cast_slice;
@@ -225,17 +226,26 @@ impl PartitionIndex {
                 |part, generation, (level, list, _)| part.add_list(generation, level, list),
             )?;
         }
-        let saved = self.run_step(|Generation { tree, state, .. }| SavedTree {
-            layout: get_layout(tree),
-            scale: tree.get_scale(),
-            next_id: state.image.next_id.expect("the save has begun"),
-            live_ids: iter_lists(state)
-                .map(|list| list.2)
-                .filter(|&id| id != NO_ID)
-                .collect(),
+        let (tree, saved) = self.run_step(|Generation { tree, state, .. }| {
+            (
+                Arc::clone(tree),
+                SavedTree {
+                    layout: get_layout(tree),
+                    scale: tree.get_scale(),
+                    next_id: state.image.next_id.expect("the save has begun"),
+                    live_ids: iter_lists(state)
+                        .map(|list| list.2)
+                        .filter(|&id| id != NO_ID)
+                        .collect(),
+                },
+            )
         })?;
         take(part).write(sink)?;
-        postcard::to_extend(&saved, Vec::new()).map_err(io::Error::other)
+        let mut bytes = postcard::to_extend(&saved, Vec::new()).map_err(io::Error::other)?;
+        if let Some(subspace) = &tree.subspace {
+            subspace.write_bytes(&mut bytes);
+        }
+        Ok(bytes)
     }
 
     /// Returns the rows to journal besides the new ones.
