@@ -38,8 +38,18 @@ The changes were added in this order, on 8 reserved cores of a machine whose oth
 
 We had blamed the starved pool, and its removal gained nothing by itself. The payment for training was the cause of the stall.
 
+On an idle machine, the three commits together (fa4be75a against 8548e44c) alternated three times, with 1.5M rows in memory, for 35 s from 15 s after the load. No run passed.
+
+| | Before | After |
+|---|---|---|
+| On-time searches/s | 10,940; 9,590; 9,570 | 11,660; 10,830; 10,660 |
+| Failed requests | 15,400; 64,600; 128,000 | 3,100; 5,700; 26,700 |
+| Writes accepted a second | 29,880; 29,240; 27,990 | 30,000; 29,960; 30,020 |
+| Cores | 7.0; 7.5; 7.0 | 7.1; 7.4; 6.9 |
+
 ## Many collections, and a hot row
 
 With 5,000 collections of 200 rows, each step of the indexer visited all of them, in about 25 ms. A step now visits those with a due batch, and all only every 50 µs for each collection.
+At 10,000 writes/s over all of them, the indexer took 0.24 and 0.25 cores instead of 0.49 and 0.56, and during their load 0.32 instead of 0.85.
 
 A row that was overwritten 15,000 times a second got no search near it refused in one run of 7 s, where 0.4.0 had refused 9% and 26%. Those searches cost about 0.2 ms more each.
