@@ -119,6 +119,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Search latency while the leader changes](decisions/serving/failover-latency.md) (superseded)
 - [The gate](decisions/serving/gate.md)
 - [The cost of plain HTTP](decisions/serving/http-cost.md)
+- [Limits of a key, and shares for the tenants of one key](decisions/serving/key-limits.md)
 - [Lagging replicas: waiting, rerouting, or both](decisions/serving/lag-handling.md)
 - [A write counts its deletes before it applies them](decisions/serving/max-deleted-count.md)
 - [Overload: keeping the queue where it can be seen](decisions/serving/overload.md) (superseded)
@@ -180,6 +181,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Own postings instead of tantivy](decisions/text/engine.md)
 - [Hybrid ranking](decisions/text/hybrid-ranking.md)
 - [Cached statistics, and seeks that a filter drives](decisions/text/statistics-and-filters.md)
+- [A range of each segment for each tenant](decisions/text/tenants.md)
 - [The tokenizer](decisions/text/tokenizer.md)
 
 ## Verification

@@ -4,7 +4,7 @@
 
 A stress test found that a text search took time in proportion to all rows. After one removal from a segment, each query decoded that segment's whole posting lists to count
 document frequencies, and copied its bitmap: about 70% of a search under writes. A tenant's search traversed the postings of all rows, or tokenized the tenant's rows.
-The target for a hybrid search of 12 words in a tenant of 10,000 rows was 2 ms of CPU under writes, whatever the collection's size. **It is missed.**
+The target for a hybrid search of 12 words in a tenant of 10,000 rows was 2 ms of CPU under writes, whatever the collection's size. **It is missed** without a [`tenant_attribute`](tenants.md).
 
 ## Design
 
