@@ -44,8 +44,9 @@ Cells have the CPU ms of a search in six phases of 4 s, which alternate between 
 
 Once settled, the median is 1.6 ms at 100,000 rows, 1.8 to 2.1 at 1M and 1.7 to 1.9 at 4M. So both targets are met at 4M rows, and at 1M with 1,000 tenants the search takes 2.1 ms, 33% more than at 100,000. A second load of 4M rows settled at 1.4 to 2.2 ms.
 
-**For 10 to 20 s after a load of 3M or more rows, searches cost up to 15 ms, and up to 45% were refused.** That happened in both runs with 1,000 tenants, less with 100,000, and not without tenants.
-The text index was then 60% larger than without tenants, which suggests that the one compaction thread was behind, so that a search visited many small segments. That is not confirmed, and the tenants' vector index may contribute.
+**For 10 to 20 s after a load of millions of rows, searches cost up to 15 ms, and up to 45% were refused.** That happened in two of three runs with 1,000 tenants, less with 100,000, and not without tenants.
+The cost followed the size of the text index at that time: 15 ms at 308 and 324 bytes a row, 3.6 ms at 225, and 2.4 ms at 198. So the one compaction thread was probably behind, and a search visited many small segments.
+No profile of such a period was obtained. Merging on several threads, or slowing a load while merges are due, is the next step.
 
 ## What remains
 
