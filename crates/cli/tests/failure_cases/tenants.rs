@@ -11,9 +11,6 @@ use tidegate_client::{Connection, ConnectionOptions};
 
 use crate::fixture::*;
 
-/// This many writes of 1,000 rows exceed a small log.
-const TRANSFER_WRITE_COUNT: usize = 24;
-
 /// Returns the token of the creation.
 async fn recreate_collection(client: &Client, tenant_attribute: Option<&str>) -> Result<String> {
     client
@@ -82,17 +79,28 @@ async fn tenants_survive_a_state_transfer_and_a_restart() -> Result<()> {
     let mut token = recreate_collection(&client, Some("org")).await?;
     let tenants = ["a".to_owned(), "b".repeat(255)];
     let ids = Vec::from_iter((0..1000).map(|index| format!("{index:0512}")));
-    for (value, tenant) in tenants
-        .iter()
-        .cycle()
-        .take(TRANSFER_WRITE_COUNT)
-        .enumerate()
-    {
-        let create_row = |id| json!({"id": id, "vector": vec![value; DIMENSION]});
-        let write =
-            json!({"tenant": tenant, "upserts": Value::from_iter(ids.iter().map(create_row))});
-        token = client.write(write).await?.token;
-    }
+    let (mut round_count, mut written_bytes) = (0, 0);
+    wait_until("the logs to be truncated past the creation", async || {
+        round_count += 1;
+        for (index, tenant) in tenants.iter().enumerate() {
+            let vector = vec![2 * round_count + index; DIMENSION];
+            let rows = ids.iter().map(|id| json!({"id": id, "vector": vector}));
+            let write = json!({"tenant": tenant, "upserts": Value::from_iter(rows)});
+            token = client.write(write).await?.token;
+            written_bytes += ids.len() * (ids[0].len() + size_of::<[f32; DIMENSION]>());
+        }
+        for index in [leader, 3 - leader - follower] {
+            let log_bytes = fixture.clients[index]
+                .get_metric("tidegate_log_size_bytes")
+                .await?;
+            ensure!(
+                log_bytes < written_bytes as f64 / 2.0,
+                "{log_bytes} bytes of log remain"
+            );
+        }
+        Ok(())
+    })
+    .await?;
     fixture.recover().await?;
     let log = fixture.cluster.nodes[follower].read_log();
     assert!(
@@ -101,7 +109,7 @@ async fn tenants_survive_a_state_transfer_and_a_restart() -> Result<()> {
     );
     fixture.restart_cluster().await?;
     for client in &fixture.clients {
-        for (value, tenant) in (TRANSFER_WRITE_COUNT - 2..).zip(&tenants) {
+        for (value, tenant) in (2 * round_count..).zip(&tenants) {
             let count = client
                 .read_locally("/count", json!({"tenant": tenant}), &token)
                 .await?;
