@@ -133,6 +133,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Running out of memory or disk space](decisions/serving/space-alarm.md)
 - [Deleted counts, and staging costly writes](decisions/serving/staged-writes.md)
 - [API keys in the log, with collections and scopes](decisions/serving/stored-keys.md)
+- [A tenant's ids, translated at the API's boundary](decisions/serving/tenant-ids.md)
 - [Text rows on twelve machines](decisions/serving/twelve-machines-text.md)
 - [The full load on twelve machines](decisions/serving/twelve-machines.md)
 - [Why searches of text rows waited beside idle cores](decisions/serving/why-requests-wait.md)
