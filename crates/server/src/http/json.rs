@@ -197,7 +197,7 @@ impl TryFrom<String> for Timestamp {
 }
 
 /// An unsigned integer. As in JSON Schema, `10.0` is one too.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize)]
 pub(super) struct Integer(pub u32);
 
 impl<'de> Deserialize<'de> for Integer {

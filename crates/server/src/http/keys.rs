@@ -13,7 +13,7 @@ use super::ApiRouter;
 use super::call::{Call, PathParameter};
 use super::collections::{ReadQuery, WriteQuery};
 use super::error::HttpResult;
-use super::json::{BoundedList, RawJson, StoredJson, deserialize_present};
+use super::json::{BoundedList, Integer, RawJson, StoredJson, deserialize_present};
 use super::openapi::CollectionName;
 use super::options::{ReadReceipt, WriteResponse, convert_all, define_write_request};
 
@@ -59,7 +59,7 @@ struct RequestLimits {
         skip_serializing_if = "Option::is_none"
     )]
     #[schema(value_type = u32, required = false, minimum = 1, maximum = 1_000_000)]
-    concurrent_reads: Option<u32>,
+    concurrent_reads: Option<Integer>,
     /// Each upsert, update and deleted id counts.
     #[serde(
         default,
@@ -67,7 +67,7 @@ struct RequestLimits {
         skip_serializing_if = "Option::is_none"
     )]
     #[schema(value_type = u32, required = false, minimum = 1, maximum = 1_000_000)]
-    writes_per_second: Option<u32>,
+    writes_per_second: Option<Integer>,
 }
 
 define_write_request! {
@@ -126,8 +126,8 @@ impl From<proto::KeyDefinition> for KeyDefinition {
             collections: definition.collections.map(|list| list.names),
             scope: definition.scope.and_then(StoredJson::from_text),
             limits: definition.limits.map(|limits| RequestLimits {
-                concurrent_reads: limits.concurrent_reads,
-                writes_per_second: limits.writes_per_second,
+                concurrent_reads: limits.concurrent_reads.map(Integer),
+                writes_per_second: limits.writes_per_second.map(Integer),
             }),
         }
     }
@@ -166,8 +166,8 @@ async fn create_key(PathParameter(name): PathParameter, call: Call) -> HttpResul
                 .map(|list| proto::CollectionNames { names: list.0 }),
             scope: body.scope.map(|scope| RawJson::into_text(Some(scope))),
             limits: body.limits.map(|limits| proto::RequestLimits {
-                concurrent_reads: limits.concurrent_reads,
-                writes_per_second: limits.writes_per_second,
+                concurrent_reads: limits.concurrent_reads.map(|limit| limit.0),
+                writes_per_second: limits.writes_per_second.map(|limit| limit.0),
             }),
         }),
         digest: Vec::new(),
