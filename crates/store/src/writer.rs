@@ -1,10 +1,8 @@
 //! The writer's handle.
 
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 use std::{io, mem};
 
 use tidegate_core::command::CommandOutcome;
@@ -18,12 +16,6 @@ use crate::{Checkpoint, ResolvedChange, Store, StoreError};
 /// Slots that each batch may reclaim beyond four times those that the previous batch filled. This
 /// bounds the pause after a large delete, or after a long-lived snapshot is dropped.
 const BASE_RECLAMATION_BUDGET: usize = 4096;
-/// The same within [`BUSY_BATCH_INTERVAL`] of the previous batch. Each checkpoint releases tens of
-/// thousands of slots and copies at once, and the writes of the next batches wait for that work.
-const BUSY_RECLAMATION_BUDGET: usize = 512;
-/// Batches without an interval do not come from a paced log.
-const BUSY_BATCH_INTERVAL: RangeInclusive<Duration> =
-    Duration::from_millis(1)..=Duration::from_millis(10);
 
 /// A batch counts as this many bytes toward the next checkpoint, so that ticks are truncated too.
 const BATCH_OVERHEAD_BYTES: usize = 128;
@@ -107,11 +99,7 @@ impl StoreWriter {
         on_success: impl FnMut(&Command<'_>, &str),
     ) -> Vec<Result<CommandOutcome>> {
         let _batch = self.store.running_batches.enter();
-        let interval = proposed.saturating_duration_since(self.state.timestamp);
-        match !commands.is_empty() && BUSY_BATCH_INTERVAL.contains(&interval) {
-            true => self.reclaim_slots(BUSY_RECLAMATION_BUDGET),
-            false => self.reclaim_memory(commands.is_empty()),
-        }
+        self.reclaim_memory(commands.is_empty());
         let (results, effects) =
             self.state
                 .apply_batch(proposed, commands, &self.store.registry, on_success);
@@ -164,13 +152,10 @@ impl StoreWriter {
     }
 
     pub(crate) fn reclaim_memory(&mut self, is_tick: bool) {
-        // An idle log has only one batch a second.
-        self.reclaim_slots(BASE_RECLAMATION_BUDGET * if is_tick { 8 } else { 1 });
-    }
-
-    fn reclaim_slots(&mut self, base_budget: usize) {
         let registry = &self.store.registry;
-        let budget = base_budget + 4 * self.previous_insertion_count;
+        // An idle log has only one batch a second.
+        let budget = BASE_RECLAMATION_BUDGET * if is_tick { 8 } else { 1 }
+            + 4 * self.previous_insertion_count;
         if let Some(checkpointer) = &self.checkpointer {
             for id in checkpointer.take_redirected_tables() {
                 self.state.schedule_reclamation(id);
@@ -237,7 +222,7 @@ impl StoreWriter {
     /// Returns how long to pause before the next batch, if long vectors arrive much faster than a
     /// checkpoint writes them. Without the pause they would fill the memory. The caller must ask again
     /// after each pause, and start a checkpoint that is due.
-    pub fn take_throttle_delay(&mut self) -> Option<Duration> {
+    pub fn take_throttle_delay(&mut self) -> Option<std::time::Duration> {
         self.checkpointer.as_mut()?.take_throttle_delay()
     }
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
-use tidegate_core::Timestamp;
 use tidegate_store::{Store, StoreWriter};
 
 use crate::support::*;
@@ -128,21 +127,4 @@ fn rows_keep_their_vectors_while_writes_and_readers_overlap_compactions() {
     finish_reclamation(&mut writer);
     // Up to 16,384 vacant slots stay among the rows.
     assert!(measure_page_ratio(&store) < 1.02 + 16_384.0 / values.len() as f64);
-}
-
-#[test]
-fn a_batch_of_a_busy_log_reclaims_fewer_slots() {
-    let count_new_slots = |interval_ms| {
-        let (store, mut writer) = Store::open_in_memory();
-        apply(&mut writer, &encode_creation(DIMENSION)).unwrap();
-        insert_rows(&mut writer, 0..4_000);
-        let deletes = Vec::from_iter((0..4_000).map(|id| encode_delete(&id.to_string())));
-        writer.apply_batch(START, &deletes);
-        let upserts = (0..2_000).map(|id| encode_upsert(&id.to_string(), id, DIMENSION));
-        let proposed = Timestamp::from_unix_millis(START.to_unix_millis() + interval_ms);
-        writer.apply_batch(proposed, &Vec::from_iter(upserts));
-        get_slot_count(&store) - 4_000
-    };
-    assert_eq!(count_new_slots(50), 0);
-    assert!((1_000..2_000).contains(&count_new_slots(4)));
 }

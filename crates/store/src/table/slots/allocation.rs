@@ -50,11 +50,6 @@ impl Allocation {
         self.size_bytes
     }
 
-    #[inline]
-    pub fn prefetch_start(&self) {
-        tidegate_kernels::prefetch_address(self.address.as_ptr(), 1);
-    }
-
     /// Writes the concatenation of `parts` and gives up ownership. Panics if they do not fit.
     #[inline]
     pub fn fill<const N: usize>(self, parts: [&[u8]; N]) -> *mut u8 {

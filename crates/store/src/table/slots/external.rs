@@ -21,7 +21,7 @@ use crate::pins::{Pin, PinId, Protection};
 /// Set in an address that lies in a [`MappedFile`] instead of the heap.
 pub(super) const MAPPED_FLAG: usize = 1;
 
-/// A [`Redirection`] blocks all others in its table, so it should have at most this many rows.
+/// The writer frees the memory of one [`Redirection`] at once, so it should have at most this many rows.
 pub(crate) const REDIRECTION_ROW_COUNT: usize = 1024;
 
 /// An even offset in a checkpoint file.
@@ -225,17 +225,6 @@ impl Garbage {
     }
 }
 
-/// Freeing writes to a block, which has long left the CPU's caches.
-fn free_last_allocations(allocations: &mut Vec<Allocation>, count: usize) {
-    const PREFETCH_DISTANCE: usize = 8;
-    for _ in 0..count {
-        if let Some(index) = allocations.len().checked_sub(PREFETCH_DISTANCE) {
-            allocations[index].prefetch_start();
-        }
-        allocations.pop();
-    }
-}
-
 /// The owners of what the fields of a table refer to. Readers do not use them.
 #[derive(Default)]
 pub(super) struct ExternalMemory {
@@ -244,19 +233,16 @@ pub(super) struct ExternalMemory {
 }
 
 impl ExternalMemory {
-    /// Frees up to `budget` replaced copies that no reader can reach, and returns whether any are left.
+    /// Frees about `budget` replaced copies that no reader can reach, and returns whether any are left.
     /// Only the writer may call it, because it reads without a pin.
     pub fn collect_garbage(&mut self, protection: &Protection, budget: &mut usize) -> bool {
-        self.garbage.retain_mut(|garbage| {
-            if *budget == 0
-                || protection.has_older_pin(garbage.pin_id, garbage.min_commit_timestamp)
-            {
-                return true;
+        self.garbage.retain(|garbage| {
+            let is_retained = *budget == 0
+                || protection.has_older_pin(garbage.pin_id, garbage.min_commit_timestamp);
+            if !is_retained {
+                *budget = budget.saturating_sub(garbage.allocations.len());
             }
-            let freed_count = garbage.allocations.len().min(*budget);
-            free_last_allocations(&mut garbage.allocations, freed_count);
-            *budget -= freed_count;
-            !garbage.allocations.is_empty()
+            is_retained
         });
         !self.garbage.is_empty()
     }
