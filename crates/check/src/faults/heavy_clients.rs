@@ -53,7 +53,11 @@ impl Runner {
         let urls = indexes
             .into_iter()
             .map(|index| self.cluster.nodes[index].endpoint.get_url());
-        Ok(Client::new(urls, ClientOptions::default())?.create_session())
+        let options = ClientOptions {
+            connection: self.cluster.nodes[0].endpoint.get_options().clone(),
+            ..ClientOptions::default()
+        };
+        Ok(Client::new(urls, options)?.create_session())
     }
 
     /// The clients repeat their requests until one succeeds, so the cluster must be healthy.

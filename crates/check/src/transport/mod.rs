@@ -133,9 +133,9 @@ impl Endpoint {
         })
     }
 
-    /// Returns whether the connections send an API key.
-    pub fn has_api_key(&self) -> bool {
-        self.options.api_key.is_some()
+    /// Returns the API key and the TLS settings of the connections.
+    pub fn get_options(&self) -> &ConnectionOptions {
+        &self.options
     }
 
     /// Returns the base URL.

@@ -15,7 +15,7 @@ pub(super) async fn create_scoped_keys(
     endpoint: &Endpoint,
 ) -> Result<Vec<String>> {
     let mut keys = Vec::new();
-    for number in TENANTS.filter(|_| options.tenants && endpoint.has_api_key()) {
+    for number in TENANTS.filter(|_| options.tenants && endpoint.get_options().api_key.is_some()) {
         let path = format!(
             "/v1/keys/{}-{}-{number}",
             options.collection_prefix, options.recorder
