@@ -90,6 +90,7 @@ mod tests {
         let [first, second] = ["a", "b"].map(|tenant| flow.with_tenant(tenant));
         assert!(first != second && first != flow && flow.with_tenant("") == flow);
         costs.record_reads(first, 1, Duration::from_millis(1));
+        costs.charge_key(first, Duration::from_millis(1));
         assert_eq!(costs.estimate_cost(second), costs.estimate_cost(first));
         assert_eq!(costs.totals.sum_counts()[&KeyTag::new(key_hash)], 1_000_000);
     }
