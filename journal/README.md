@@ -216,6 +216,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Large batches and bulk writes of long rows make other searches on shards fail](bugs/costly-requests-fail-sharded-searches.md)
 - [One count was too high by one](bugs/count-off-by-one.md)
 - [A damaged vector that no peer has blocks all new shard copies](bugs/damaged-vector-blocks-shard-copies.md)
+- [A load that waits for the disk doubles the memory of the vector index](bugs/disk-bound-load-doubles-index-memory.md)
 - [Under `dot`, too many searches between clusters have a recall under 0.5](bugs/dot-mixtures-have-low-recall.md)
 - [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)

@@ -84,4 +84,10 @@ No thread read rows one at a time: each had under 100 major faults a second. The
 | The calibrator | 1.1 to 1.9 |
 
 So 75,000 rows/s need a disk with about 450,000 reads/s. Fewer reads need a change to the training, such as keeping an area's vectors between its passes.
-The process also grew by 1,000 bytes a row in that run, against 400 with generated records, and raised the memory alarm. The cause was not found.
+That load also [doubled the memory of the vector index](../../bugs/disk-bound-load-doubles-index-memory.md).
+
+## A load of generated records
+
+2M rows loaded at 33,000 rows/s on 8 cores that the load generator shared, on 183 CPU µs a row. An earlier figure of 16,000 did not recur. Computing the vectors again took about 39 µs a row
+in the index pool, and 15 in the calibrator. A batch now computes four at a time, which should save a third of that; its gain in a load was not measured.
+The indexer's own thread took 6 µs a row, and the apply thread 4.5, so neither alone excludes 75,000 rows/s.
