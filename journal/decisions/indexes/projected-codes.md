@@ -80,6 +80,11 @@ The machine's other cores were overloaded, and equal runs differed by up to 1.6 
 | The index alone, loading: CPU µs a row | 65 | 51 to 57 |
 | The index alone, replacing an MPNet row: µs | 19 to 22 | 10 to 20 |
 
+Those runs preceded two fixes: heads were not centered, and the samples of stored rows had eleven estimated hits. With both, the first row was 0.984; 36,100; 23, in 220 µs at another time.
+Under `cosine` and `l2`, no cell of `recall_matrix` on MPNet was below 0.974. Off-topic searches there take 30 to 50 ms, as before.
+
+The bytes after a load include blocks that the calibrator's searches had pinned. In a test with one pinned search, the index was three times as large. A sweep now frees such blocks; it was not measured in a server.
+
 **The targets of 0.55 times the CPU for a search, and 0.4 times for a load, were missed.** A search at 273 µs touches about 1.6 MB, which one core reads in 110 to 160 µs. The bytes follow the number of entries, which the codes do not change.
 At a fixed effort and recall 0.963, a streamed tree scans 32,000 entries and a built one 21,000, so the training of a load is the next step. These did not help it:
 
@@ -89,6 +94,8 @@ At a fixed effort and recall 0.963, a streamed tree scans 32,000 entries and a b
 | A penalty on long lists for both entries, or for the secondary one | 15% to 40% more |
 | A routing scale of 1.8 instead of 1.4 | Equal |
 | Signs instead of 2-bit codes for centroids | 13% to 15% more |
+| A weight of 1 instead of 3 for the orthogonality of secondary entries | 12% fewer on text-like rows, and about as many more on MPNet |
+| Six iterations for an area, or areas of a quarter | Equal |
 | 320 axes, with as many bits | About equal, in longer entries |
 
 ## The limits of the stopping rule

@@ -21,16 +21,21 @@ impl Writer<'_> {
             length.div_ceil(LANE_COUNT),
         );
         if !(used_count..used_count + MAX_UNUSED_BLOCK_COUNT).contains(&old_blocks.len()) {
-            let block_count = used_count.max(1) as u32;
-            layer.move_list(
-                list,
-                self.state.layers[level].allocator.allocate_run(block_count),
-            );
-            self.state.deferred_steps.push(DeferredStep::FreeBlocks {
-                level,
-                blocks: old_blocks,
-            });
+            self.move_blocks(level, list, used_count.max(1));
         }
+    }
+
+    /// Copies `list` to a new run of `block_count` blocks, and frees its own after a grace period.
+    pub fn move_blocks(&mut self, level: usize, list: u32, block_count: usize) {
+        let (layer, allocator) = (
+            &self.tree.layers[level],
+            &mut self.state.layers[level].allocator,
+        );
+        let blocks = layer.get_summary(list).get_blocks();
+        layer.move_list(list, allocator.allocate_run(block_count as u32));
+        self.state
+            .deferred_steps
+            .push(DeferredStep::FreeBlocks { level, blocks });
     }
 
     /// Empties the last block of each of the `lists` of rows whose other blocks have room for it.

@@ -2,12 +2,18 @@
 //!
 //! Only the end of an array can be freed. So once a third of a layer's blocks is unused, a *sweep*
 //! moves the lists that have high numbers or high blocks to low ones, a few in each step.
+//!
+//! Blocks that a long search has kept from being reused are left over too. Once they are a sixth, a sweep moves
+//! only blocks.
 
 use super::writer::Writer;
 
 /// The lists that a step tests, and those that it may move.
 const STEP_TEST_COUNT: usize = 4096;
 const STEP_MOVE_COUNT: usize = 16;
+
+/// A layer with fewer blocks has too few left over to be worth a sweep.
+const MIN_SWEPT_BLOCK_COUNT: u32 = 1_024;
 
 /// The progress of the sweep of one layer.
 #[derive(Default)]
@@ -18,6 +24,10 @@ pub(super) struct Sweep {
     peak_entry_count: usize,
     /// Whether lists or blocks that the last sweep freed may still wait for a grace period.
     is_truncation_due: bool,
+    /// Whether the sweep also gives lists low numbers.
+    renumbers_lists: bool,
+    /// The fewest blocks that the layer has had since the last sweep began.
+    min_block_count: u32,
 }
 
 impl Writer<'_> {
@@ -25,14 +35,23 @@ impl Writer<'_> {
     pub fn advance_sweep(&mut self, level: usize) -> bool {
         let state = &mut self.state.layers[level];
         let (sweep, used_count) = (&mut state.sweep, state.allocator.get_used_count());
-        if sweep.remaining_count == 0
-            && state.allocator.get_end() > used_count + used_count / 2
-            && state.entry_count + state.entry_count / 8 < sweep.peak_entry_count
-        {
+        let block_count = state.allocator.get_end();
+        sweep.min_block_count = sweep.min_block_count.min(block_count);
+        let has_shrunk = block_count > used_count + used_count / 2
+            && state.entry_count + state.entry_count / 8 < sweep.peak_entry_count;
+        let has_leftovers = block_count > (used_count + used_count / 5).max(MIN_SWEPT_BLOCK_COUNT)
+            && block_count > sweep.min_block_count + sweep.min_block_count / 16;
+        if sweep.remaining_count == 0 && (has_shrunk || has_leftovers) {
             *sweep = Sweep {
                 remaining_count: state.lists.len() as u32,
-                peak_entry_count: state.entry_count,
+                peak_entry_count: if has_shrunk {
+                    state.entry_count
+                } else {
+                    sweep.peak_entry_count
+                },
                 is_truncation_due: true,
+                renumbers_lists: has_shrunk,
+                min_block_count: block_count,
             };
         }
         if sweep.is_truncation_due {
@@ -60,11 +79,15 @@ impl Writer<'_> {
             let state = &mut self.state.layers[level];
             state.sweep.remaining_count = list;
             let blocks = self.tree.layers[level].get_summary(list).get_blocks();
-            if (list >= list_limit || blocks.end > block_limit)
+            let renumbers_lists = state.sweep.renumbers_lists;
+            if (renumbers_lists && list >= list_limit || blocks.end > block_limit)
                 && state.live_lists.contains(list)
                 && state.lists[list as usize].size > 0
             {
-                self.relocate_list(level, list);
+                match renumbers_lists {
+                    true => self.relocate_list(level, list),
+                    false => self.move_blocks(level, list, blocks.len()),
+                }
                 self.reclaim();
                 move_count += 1;
             }
@@ -72,7 +95,6 @@ impl Writer<'_> {
                 break;
             }
         }
-        self.state.layers[level].allocator.preferred_end = None;
     }
 
     fn truncate_layer(&mut self, level: usize) {
@@ -87,7 +109,8 @@ impl Writer<'_> {
         if state.sweep.remaining_count > 0 || !self.state.deferred_steps.is_empty() {
             return;
         }
-        state.sweep.is_truncation_due = false;
+        // Until now, a growing list had to avoid the high blocks too.
+        (state.sweep.is_truncation_due, state.allocator.preferred_end) = (false, None);
         state.lists.shrink_to_fit();
         let item_count = match level {
             0 => self.state.slots.find_end(),

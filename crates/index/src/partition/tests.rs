@@ -123,6 +123,23 @@ fn concurrent_searches_never_miss_a_row_that_splits_and_merges_move() {
 }
 
 #[test]
+fn blocks_that_a_paused_search_has_pinned_are_freed_afterwards() {
+    let [unpinned_bytes, pinned_bytes] = [false, true].map(|is_pinned| {
+        let mut fixture = build_fixture(20_000, 15_000);
+        let epoch = is_pinned.then(|| fixture.index.tree.load().epochs.pin());
+        fixture.insert(&list_slots(15_000..19_999));
+        drop(epoch);
+        fixture.insert(&[Slot(19_999)]);
+        fixture.assert_structure();
+        fixture.index.get_memory_bytes()
+    });
+    assert!(
+        pinned_bytes < unpinned_bytes * 6 / 5,
+        "{pinned_bytes} bytes, against {unpinned_bytes}"
+    );
+}
+
+#[test]
 fn a_paused_search_keeps_its_lists_and_blocks_no_update() {
     let mut fixture = build_fixture(5000, 200);
     let tree = fixture.index.tree.load_full();
