@@ -5,6 +5,7 @@ standby's vote. The standby runs in a network namespace, and this script delays 
 Run it as root, in a network namespace of its own, such as under `.ci/isolate`.
 """
 
+import contextlib
 import fcntl
 import json
 import os
@@ -47,15 +48,18 @@ def start_forwarding(source: int, destination: int, delay_seconds: float) -> Non
     packets: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
 
     def receive_packets() -> None:
-        while packet := os.read(source, MTU_BYTES):
-            packets.put((time.monotonic() + delay_seconds, packet))
+        # The device ends with its namespace.
+        with contextlib.suppress(OSError):
+            while packet := os.read(source, MTU_BYTES):
+                packets.put((time.monotonic() + delay_seconds, packet))
 
     def send_packets() -> None:
         while True:
             due_time, packet = packets.get()
             if (remaining_seconds := due_time - time.monotonic()) > 0:
                 time.sleep(remaining_seconds)
-            os.write(destination, packet)
+            with contextlib.suppress(OSError):
+                os.write(destination, packet)
 
     for target in (receive_packets, send_packets):
         threading.Thread(target=target, daemon=True).start()

@@ -71,6 +71,8 @@ pub(crate) struct Context {
     pub(crate) member_history_lock: Mutex<()>,
     /// Whether [`Marker::UnknownRemovals`] is present.
     pub(crate) has_unknown_removals: AtomicBool,
+    /// Whether this node has asked to become a standby, and no leader has completed that.
+    pub(crate) is_joining: AtomicBool,
     pub(crate) has_quota_error: AtomicBool,
     /// Is set before [`RecoveryCause::LogForked`], which waits for the disk.
     pub(crate) is_log_forked: AtomicBool,
@@ -150,6 +152,7 @@ impl Context {
             has_unknown_removals: Marker::UnknownRemovals
                 .is_present(&config.directory)?
                 .into(),
+            is_joining: AtomicBool::new(false),
             has_quota_error: AtomicBool::new(false),
             is_log_forked: is_log_forked.into(),
             minority: MinorityState::read_file(&config.directory)?,
@@ -331,6 +334,9 @@ impl Context {
                     false => Some(RecoveryCause::NotMember),
                     true if self.health.is_disk_stalled() => Some(RecoveryCause::DiskStalled),
                     true if is_catching_up => Some(RecoveryCause::CatchingUp),
+                    true if self.is_joining.load(Ordering::Relaxed) => {
+                        Some(RecoveryCause::Starting)
+                    }
                     // After a power loss now, the node would still await removed seeds.
                     true if view.leader.is_some()
                         && self.has_unknown_removals.load(Ordering::Acquire) =>

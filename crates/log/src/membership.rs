@@ -26,7 +26,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::forks::{has_conflicting_membership, lacks_membership};
 use crate::proposer::MAX_BATCHES_IN_FLIGHT;
-use crate::raft_types::{LogId, StoredMembership, Types};
+use crate::raft_types::{LogId, StoredMembership, Types, to_position};
 use crate::rejoin::is_half_sufficient;
 use crate::transport::{
     CONTROL_TIMEOUT, Lane, MembershipChange, Peer, PeerError, Request, RequestError,
@@ -316,16 +316,19 @@ pub(crate) async fn add_nonvoting_member(
     url: &str,
 ) -> Result<()> {
     let member = check_new_node(context, consensus, url, None).await?;
-    if context.view.borrow().get_member(member.replica).is_some() {
-        return Ok(());
-    }
     let select_change = |view: &ClusterView| {
         (view.get_member(member.replica).is_none())
             .then(|| ChangeMembers::SetNodes(list_changed_nodes(context, view, &member)))
     };
     change_nonvoting_members(context, consensus, select_change).await?;
     // A recovery awaits a standby that only one entry lists.
-    let repeat_membership = |_: &ClusterView| Some(ChangeMembers::AddNodes(BTreeMap::new()));
+    let repeat_membership = |view: &ClusterView| {
+        let position = view.membership.log_id().map(to_position)?;
+        let history = context.member_history.borrow();
+        let has_earlier_listing = (history.memberships).has_earlier_listing(&member.url, position);
+        (view.is_standby(member.replica) && !has_earlier_listing)
+            .then(|| ChangeMembers::AddNodes(BTreeMap::new()))
+    };
     change_nonvoting_members(context, consensus, repeat_membership).await
 }
 

@@ -63,3 +63,8 @@ The membership model calls the production rules for witnesses and for silent sta
 
 A recovery that awaits no standby, a check that ignores the skipped ones, and no check each have a counterexample. All 12,424 sequences of up to four replacements among seven listed nodes are accepted.
 No model has a standby's removal together with later replacements, or more than seven nodes.
+
+## Found on oversubscribed cores
+
+- A voter stopped during another's replacement, after the joint entry. The final entry lacked a witness, and the stopped voter could not be replaced during the change. The leader now undoes such a replacement if its voter has returned.
+- A change of the leader between a standby's two entries left it awaited. The standby now repeats its request until a leader has completed it.

@@ -196,13 +196,8 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
         position: LogPosition,
         membership: &MembershipRecord<Url>,
     ) {
-        // The leader that checks a change need not know of an entry that was never committed.
-        let is_dispensable = |url: &Url| {
-            membership.has_standby_at(url)
-                && (self.iter_earlier_listings(url, position)).any(|(position, record)| {
-                    position.index == 0 || record.previous_index.is_some()
-                })
-        };
+        let is_dispensable =
+            |url: &Url| membership.has_standby_at(url) && self.has_earlier_listing(url, position);
         let standby_count = silent_seeds
             .iter()
             .filter(|url| is_dispensable(url))
@@ -210,6 +205,13 @@ impl<Url: Ord + Clone> MembershipRecords<Url> {
         if standby_count <= count_dispensable_standbys(&membership.voter_sets) {
             silent_seeds.retain(|url| !is_dispensable(url));
         }
+    }
+
+    /// Returns whether an entry before `position` lists `url`, and is known to be committed. The leader
+    /// that checks a change need not know of any other entry.
+    pub fn has_earlier_listing(&self, url: &Url, position: LogPosition) -> bool {
+        (self.iter_earlier_listings(url, position))
+            .any(|(position, record)| position.index == 0 || record.previous_index.is_some())
     }
 
     fn iter_earlier_listings(

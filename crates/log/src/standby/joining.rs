@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -21,8 +22,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Asks for membership whenever the cluster does not list this node, for as long as the log runs.
 ///
-/// [`LogConfig::is_standby`](crate::LogConfig::is_standby) applies only until the node has followed a
-/// leader, so that it does not undo an operator's removal.
+/// [`LogConfig::is_standby`](crate::LogConfig::is_standby) applies only until the node has joined or
+/// followed a leader, so that it does not undo an operator's removal.
 pub(crate) async fn request_membership(context: Arc<Context>) {
     let own = &context.config.member;
     let mut is_requested = context.config.is_standby;
@@ -33,10 +34,14 @@ pub(crate) async fn request_membership(context: Arc<Context>) {
             false => view.membership.log_id().is_some(),
         };
         let membership = context.wait_for_view(is_due).await.membership;
-        if is_listed(&membership, own) {
+        let is_voter = membership.voter_ids().any(|voter| voter == own.replica);
+        let is_unfinished = context.is_joining.load(Ordering::Relaxed) && !is_voter;
+        if is_listed(&membership, own) && !is_unfinished {
             is_requested = false;
+            context.is_joining.store(false, Ordering::Relaxed);
             continue;
         }
+        context.is_joining.store(is_requested, Ordering::Relaxed);
         if check_log_not_forked(&context).is_err() {
             return;
         }
@@ -47,7 +52,10 @@ pub(crate) async fn request_membership(context: Arc<Context>) {
             .iter()
             .map(|url| send_request(&context, url, is_requested));
         for result in join_all(requests).await {
-            if let Err(PeerError::Refused(RequestError::Failed(error))) = result
+            if result.is_ok() {
+                is_requested = false;
+                context.is_joining.store(false, Ordering::Relaxed);
+            } else if let Err(PeerError::Refused(RequestError::Failed(error))) = result
                 && last_refusal.replace(error.message.clone()).as_ref() != Some(&error.message)
             {
                 tracing::warn!(%error, "cannot join as a standby; retrying");
@@ -64,12 +72,12 @@ async fn send_request(
 ) -> Result<(), PeerError> {
     let peer = Peer::at_url(context, url);
     // A node without a cluster has no cluster version, and an earlier build cannot decode the request.
-    if peer.fetch_build().await?.max_cluster_version >= ClusterVersion::V5.to_number() {
-        let url = context.config.member.url.clone();
-        let request = Request::JoinAsStandby { url, is_requested };
-        peer.call(Lane::Control, request, JOIN_TIMEOUT).await?;
+    if peer.fetch_build().await?.max_cluster_version < ClusterVersion::V5.to_number() {
+        return Err(PeerError::NoResponse);
     }
-    Ok(())
+    let url = context.config.member.url.clone();
+    let request = Request::JoinAsStandby { url, is_requested };
+    (peer.call(Lane::Control, request, JOIN_TIMEOUT).await).map(drop)
 }
 
 /// Answers [`Request::JoinAsStandby`].

@@ -60,6 +60,9 @@ pub(crate) async fn replace_absent_members(context: &Arc<Context>, consensus: &A
                 break;
             }
         }
+        if has_failed && let Err(error) = undo_replacement(context, consensus).await {
+            tracing::warn!(%error, "cannot undo an unfinished replacement");
+        }
         if let Err(error) = evict_standby(context, consensus, &absent_members).await {
             tracing::warn!(%error, "cannot remove an absent standby");
             has_failed = true;
@@ -126,6 +129,23 @@ async fn replace_voter(
     })??;
     let (context, consensus) = (context.clone(), consensus.clone());
     change_membership(context, consensus, change, ReplacedVoter::BecomesStandby).await
+}
+
+/// Gives the vote of an unfinished replacement back, if its voter has returned. Another voter may have
+/// stopped meanwhile, whom the final entry needs as a witness, and who cannot be replaced before that.
+async fn undo_replacement(context: &Arc<Context>, consensus: &Arc<Consensus>) -> Result<()> {
+    let membership = context.view.borrow().membership.clone();
+    let has_returned =
+        |voter: ReplicaId| voter == context.get_replica() || context.gossip.is_running_log(voter);
+    if let [old, new] = &membership.membership().get_joint_config()[..]
+        && find_sole_difference(old, new).is_some_and(has_returned)
+        && let Some(replica) = find_sole_difference(new, old)
+    {
+        let (context, consensus) = (context.clone(), consensus.clone());
+        let change = MembershipChange::Remove { replica };
+        change_membership(context, consensus, change, ReplacedVoter::BecomesStandby).await?;
+    }
+    Ok(())
 }
 
 /// Removes the longest absent standby if a recovery would wait for it, and forgets the evictions of

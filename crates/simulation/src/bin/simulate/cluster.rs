@@ -15,6 +15,8 @@ use tidegate_store::Snapshot;
 use crate::node::{self, Node};
 
 pub const PORT: u16 = 7420;
+/// A replica is in the zone of its number modulo this.
+pub const ZONE_COUNT: u32 = 3;
 
 /// Simulated time starts at 0, and clocks are moved by up to a minute either way.
 pub const BASE_CLOCK_OFFSET_MS: i64 = 1_800_000_000_000;

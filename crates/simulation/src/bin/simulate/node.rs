@@ -18,7 +18,7 @@ use tidegate_store::{Snapshot, Store, StoreOptions};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::{BASE_CLOCK_OFFSET_MS, Nodes, PORT, get_time};
+use crate::cluster::{BASE_CLOCK_OFFSET_MS, Nodes, PORT, ZONE_COUNT, get_time};
 use crate::faults::{get_damaged_canary_id, get_memory_directory};
 use crate::history::{COLLECTION, Observation};
 use crate::transfer::TransferInterrupter;
@@ -201,7 +201,7 @@ pub async fn run_node(nodes: Nodes, replica: ReplicaId) -> turmoil::Result {
     let member = Member {
         replica,
         url: urls[replica as usize].clone(),
-        zone: format!("zone{}", replica % 3),
+        zone: format!("zone{}", replica % ZONE_COUNT),
     };
     let mut config = LogConfig {
         // The default would end most recoveries from reports only after the next fault.

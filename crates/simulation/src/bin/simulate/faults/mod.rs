@@ -14,7 +14,7 @@ use tidegate_log::{LogFaults, ReplicaId};
 
 use self::recovery::RecoveryCounts;
 pub use self::recovery::get_damaged_canary_id;
-use crate::cluster::{Cluster, Nodes, get_host_name};
+use crate::cluster::{Cluster, Nodes, ZONE_COUNT, get_host_name};
 use crate::{Arguments, RECOVERY_TIMEOUT};
 
 /// Longer than an election timeout.
@@ -190,6 +190,9 @@ impl FaultInjector {
             // The faults could otherwise prevent every write, and the rollback would lose none.
             cluster.run_for(Duration::from_secs(1))?;
         }
+        if let Some(&standby) = self.standbys.first() {
+            self.require_replacement(cluster, standby)?;
+        }
         let end = cluster.simulation.elapsed() + duration;
         while cluster.simulation.elapsed() < end {
             // Short gaps put one fault inside the recovery from another.
@@ -225,6 +228,31 @@ impl FaultInjector {
                 self.apply_fault(cluster, Fault::RestartFromOldDisk, replica)?;
             }
         }
+        Ok(())
+    }
+
+    /// Powers off a voter in the zone of `standby`, and waits until it is a standby itself.
+    fn require_replacement(
+        &mut self,
+        cluster: &mut Cluster,
+        standby: ReplicaId,
+    ) -> turmoil::Result {
+        let voter_count = cluster.nodes.get_count() - self.standby_count;
+        let voter = standby % ZONE_COUNT;
+        if voter_count < ZONE_COUNT {
+            return Ok(());
+        }
+        cluster.run_until(
+            "the standbys' admission",
+            RECOVERY_TIMEOUT,
+            Nodes::are_all_voting,
+        )?;
+        self.apply_fault(cluster, Fault::PowerOff, voter)?;
+        cluster.run_until("the replacement", RECOVERY_TIMEOUT, |nodes| {
+            let node = nodes.get_node(standby);
+            node.is_some_and(|node| node.log.get_status().learners.contains(&voter))
+        })?;
+        self.count_replacements(&cluster.nodes);
         Ok(())
     }
 
