@@ -50,6 +50,21 @@ Kubernetes uses one probe for the disruption budget and for the Service. If ever
 A distant node that answers a stream of requests is never silent for 20 ms, so the routers saw it as healthy. They now keep the shortest time in which each node has answered.
 Pings have no ids, and the answer to an earlier ping can follow a later one at once, so only a frame after a pause of one round trip is timed.
 
+## Result
+
+`benchmarks/faults/standby.py` puts the standby behind a round trip of 80 ms, and kills a voter of its zone after 15 of 30 s, with a member timeout of 5 s. At the end a write commits only with the standby's vote.
+Single runs of a release build with 100,000 rows in memory-backed files; all processes share 8 cores of a busy machine. Percentiles are of the worst window.
+
+| Voters | Writes/s | Killed | Failed requests | Write p99 | Standby's lag, median and highest | Failed reads on it | Replaced after |
+|---|---|---|---|---|---|---|---|
+| 12 | 8,000 | A follower | 0 | 26 ms | 139 and 190 ms | 0 of 131 | 8.0 s |
+| 5 | 30,000 | The leader | 0 | 87 ms | 135 and 1,948 ms | 2 of 115 | 8.1 s |
+| 12 | 30,000 | A follower | 7.3% | 1,016 ms | 141 and 683 ms | 0 of 101 | 7.7 s |
+
+The last row has 0.6 cores for each replica. No run without the standby or with more cores has shown that this is the cause. The two failed reads were not traced; the lag suggests the change of the leader.
+
+With three standbys among the seeds, twelve voters of a debug build wrote again 4.7 s after a power loss that left one voter and all standbys dead. With a zone down and two reboots, the longest gap was 7.8 s, of which the nodes were off for 3.
+
 ## Model checks
 
 The membership model calls the production rules for witnesses and for silent standbys. Each of these is safe, with lagging voters:
