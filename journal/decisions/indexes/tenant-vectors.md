@@ -64,6 +64,29 @@ The gain of a search comes from the large tenants. Up to 10,000 rows, both scan 
 
 A narrow range had its own codes in the plain collection. Now its matches are listed and scored exactly. A search without a tenant scores every listed row, which is 37% of the rows among 100,000 tenants.
 
+## In the server
+
+One node on 3 cores has 1M text rows, with its files in memory. Release 0.4.0 gets a plain filter. All figures in this entry precede the learned subspace of the partitioned index.
+CPU is that of the whole process, at 3,000 searches/s or at 7,200 writes/s, for 8 s. The versions ran consecutively only once; the earlier runs shared a busier machine.
+
+| | 0.4.0, 1,000 tenants | Now | 0.4.0, 100,000 tenants | Now |
+|---|--:|--:|--:|--:|
+| µs a search, in the earlier runs | 780; 795 | 358 | 613; 618 | 268 |
+| µs a search, in the consecutive runs | 402 | 254 | 263 | 240 |
+| µs a write, in the earlier runs | 259 | 104 | 218 | 96 |
+| µs a write, in the consecutive runs | 114 | 87 | 111 | 79 |
+| Bytes a row, vectors + attributes | 410 + 144 | 192 + 42 | 346 + 146 | 125 + 44 |
+| Load, rows/s | 8,600 | 34,600 | 8,100 | 32,900 |
+| Failed or late among 4,000 searches in the 4 s after a restart | 3,933; 3,948 | 3; 2; 1 | 2,799; 2,627 | 1; 2; 1 |
+| p99 of the first second, ms | 2,601; 2,860 | 5; 5; 8 | 1,115; 1,141 | 4; 4; 4 |
+
+**The targets of 0.5 times the CPU of a search and 0.7 times that of a write were missed.** The consecutive runs gave 0.63 and 0.91 for a search, and 0.76 and 0.71 for a write.
+The earlier runs would meet them, but 0.4.0 then had only 20 s of searches to build its partial indexes, instead of 70 s. The engine takes about half of a search, so the rest of the server limits the gain.
+Recall was 0.993 or more in all runs. On two shards with 200,000 × 64 rows in 20 tenants, it was 0.998, with no failure.
+
+**Queries of pure noise overload the node.** At 1,000 Gaussian queries a second, 20% to 64% failed, after a restart and without one. We suspect reference searches of the trees, and did not profile them.
+Release 0.4.0 was overloaded by them after a restart too, and was not tried later. The restarts above use mixtures of two stored rows.
+
 ## Partial indexes of other collections
 
 They stay. In the plain runs, searches in tenants of over 33,000 rows took 1.6 to 1.8 times as long right after a restart, with codes alone, as with partial indexes: 702 against 416 µs at 768 dimensions, 428 against 233 at 64, and
