@@ -115,3 +115,6 @@ Only the second limit was raised, to 0.002. Between clusters of 25 rows, 0.03% o
 
 Among 65,000 rows that are one vector plus isotropic noise, heads keep a third of the differences. Estimates then correlate with distances by about 0.55, and a recall of 0.95 needs a third of the rows scored exactly.
 **Such a search became dearer;** see [the bug](../../bugs/near-duplicates-make-searches-slow.md).
+
+Rows above a cosine of about 0.999 have nearly equal heads after rounding, so their lists are ranked by chance. The model often ended such a search after its first round, at a recall of 0.5 to 0.85, in three of four seeds.
+A search now continues until a round has no list that near. Seven seeds then had 1.0.

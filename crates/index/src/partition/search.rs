@@ -116,6 +116,9 @@ const COMPACTNESS_SAMPLE_LENGTH: usize = 4;
 /// The factor by which the candidates grow when there were too few.
 const RETRY_GROWTH: f32 = 4.0;
 
+/// The hits in a compact list are at most this many times as far from a query as its centroid is.
+const MAX_HIT_TO_CENTROID_RATIO: f32 = 8.0;
+
 const RECENT_SLOT_COUNT: usize = 512;
 
 /// The most rows that are scored between two checks for cancellation.
@@ -334,7 +337,7 @@ impl Search<'_> {
             let scanned_count = hit_ranks.get_list_count();
             let missing_count = self.count_missing_lists(missing_list_count);
             missing_list_count = Some(missing_count);
-            let length = match missing_count > 0.0 {
+            let length = match missing_count > 0.0 || self.has_unresolved_list() {
                 true => Some((scanned_count / 2).max(missing_count as usize)),
                 false => self.plan_round(rule, self.adapt_to_last_hit(distances)),
             };
@@ -345,6 +348,25 @@ impl Search<'_> {
                 return true;
             }
         }
+    }
+
+    /// Returns whether the last round scanned a list of rows whose heads are nearly the query's. Such lists are
+    /// ranked by chance, which no feature shows, so a search cannot end until a round has none.
+    fn has_unresolved_list(&self) -> bool {
+        let (layer, scratch) = (&self.tree.layers[0], &*self.scratch);
+        let is_resolved = |distance| scratch.estimates.remainder.is_resolved(distance);
+        let get_distance =
+            |&list: &u32| layer.get_centroid(list).compute_squared_l2(&scratch.vector);
+        // The bound on a head's score spares ordinary searches the centroids.
+        self.tree.subspace.is_some()
+            && !is_resolved(self.get_head_bound() / MAX_HIT_TO_CENTROID_RATIO)
+            && !scratch
+                .descent
+                .lists
+                .get_items()
+                .iter()
+                .map(get_distance)
+                .all(is_resolved)
     }
 
     /// Gives the estimates the hits that the reranker has before the first scan.

@@ -130,8 +130,7 @@ impl Subspace {
             let heads = self.project_vectors(pair.concat());
             let (head, other_head) = heads.split_at(self.get_axis_count());
             let distance = compute_squared_l2(pair[0], pair[1]);
-            match distance > MIN_DISTANCE_TO_ERROR_RATIO * self.describe_query(head).rounding_error
-            {
+            match self.describe_query(head).is_resolved(distance) {
                 true => compute_squared_l2(head, other_head) / distance,
                 false => 0.0,
             }
@@ -219,6 +218,11 @@ pub(super) struct Remainder {
 }
 
 impl Remainder {
+    /// Returns whether heads at the squared `distance` from the query differ by far more than their rounding.
+    pub fn is_resolved(self, distance: f32) -> bool {
+        distance > MIN_DISTANCE_TO_ERROR_RATIO * self.rounding_error
+    }
+
     /// Estimates the squared distance from the remainder of a row, which has `row_norm`, and returns it with its
     /// standard error. The heads are at the squared distance `head_distance`.
     #[inline]

@@ -145,7 +145,7 @@ fn rows_unlike_the_sample_keep_their_recall_and_then_get_new_axes() {
 #[test]
 fn near_duplicates_that_differ_outside_the_subspace_keep_their_recall() {
     const DUPLICATE_COUNT: usize = 1_500;
-    let (rng, noises) = (&mut StdRng::seed_from_u64(1), [2e-2, 1e-3, 1e-5]);
+    let (rng, noises) = (&mut StdRng::seed_from_u64(2), [2e-2, 1e-3, 1e-5]);
     let groups = Vec::from_iter(generate_vectors(1, 0, noises.len()).into_iter().zip(noises));
     let mut draw_groups = |count: usize| {
         let draw_group = |(center, noise): &(Vec<f32>, f32)| {
