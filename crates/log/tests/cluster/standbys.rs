@@ -16,8 +16,12 @@ fn shorten_member_timeout(config: &mut LogConfig) {
 /// Starts `node`, which reports that it serves reads.
 fn start_ready(node: &Node) {
     node.start();
+    set_is_ready(node, true);
+}
+
+fn set_is_ready(node: &Node, is_ready: bool) {
     node.get_log().set_local_report(NodeReport {
-        is_ready: true,
+        is_ready,
         ..NodeReport::default()
     });
 }
@@ -154,16 +158,12 @@ async fn a_replaced_voter_takes_the_vote_back_from_its_successor() {
 async fn only_a_ready_standby_of_the_same_zone_is_promoted() {
     let cluster = start_with_standbys(3, 2, shorten_member_timeout).await;
     let [absent, observer, same_zone] = [0, 2, 3].map(|index| &cluster.nodes[index]);
-    let report = same_zone.get_log();
-    report.set_local_report(NodeReport::default());
+    set_is_ready(same_zone, false);
     absent.stop();
     wait_until("the timeout", || observer.get_log().is_member_lost(0)).await;
     tokio::time::sleep(OBSERVATION_PERIOD).await;
     assert_eq!(list_voters(observer), [0, 1, 2].into());
-    report.set_local_report(NodeReport {
-        is_ready: true,
-        ..NodeReport::default()
-    });
+    set_is_ready(same_zone, true);
     wait_for_voters(observer, [1, 2, 3]).await;
 }
 
@@ -175,14 +175,17 @@ async fn a_replacement_is_refused_if_old_disks_could_revive_the_founders() {
         let standby = &mut cluster.nodes[replica as usize];
         standby.config.is_standby = true;
         shorten_member_timeout(&mut standby.config);
-        start_ready(standby);
+        standby.start();
     }
     let observer = &cluster.nodes[2];
     observer.upsert("a").await;
     wait_for_row(&cluster.nodes[4], "a").await;
+    // A standby that was ready earlier could replace a voter that has only stalled.
     cluster.nodes[0].stop();
+    set_is_ready(&cluster.nodes[3], true);
     wait_for_voters(observer, [1, 2, 3]).await;
     cluster.nodes[1].stop();
+    set_is_ready(&cluster.nodes[4], true);
     wait_until("the timeout", || observer.get_log().is_member_lost(1)).await;
     tokio::time::sleep(OBSERVATION_PERIOD).await;
     assert_eq!(list_voters(observer), [1, 2, 3].into());
