@@ -220,7 +220,9 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Under `dot`, too many searches between clusters have a recall under 0.5](bugs/dot-mixtures-have-low-recall.md)
 - [Just after an emptied node has rejoined, two intact nodes cannot restart alone](bugs/emptied-node-confirms-peers-late.md)
 - [A replica refills if a delete by filter needs a damaged string that its peers have deleted](bugs/filter-delete-refills-damaged-replica.md)
+- [A tenant's hybrid searches are slow after a large load](bugs/hybrid-searches-slow-after-tenant-load.md)
 - [A restarted index node does not join a new cluster while a seed is silent](bugs/index-node-never-joins-restored-cluster.md)
+- [A key that searches many tenants delays other keys](bugs/key-with-many-tenants-delays-other-keys.md)
 - [A kill during a delete by filter can still leave a single node with a load mismatch](bugs/killed-filter-delete-needs-damaged-row.md)
 - [Batches with a `k` of 1,000 make other searches on shards fail](bugs/large-k-batches-fail-sharded-searches.md)
 - [A late change of an alias, a key or a collection without a `request_id` undoes a later one](bugs/late-change-without-request-id.md)
@@ -228,6 +230,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [A key with a long scope value blocks the log on a row that no replica has intact](bugs/long-scope-value-blocks-log.md)
 - [After a fork without Python's hooks, a child with an inherited Python client can hang](bugs/native-fork-hangs-python-worker.md)
 - [A search among many near-duplicates is slow](bugs/near-duplicates-make-searches-slow.md)
+- [Queries of pure noise are slow in large tenants](bugs/noise-queries-are-slow-in-large-tenants.md)
 - [Ordinary batches on shards stall during a rebuild](bugs/ordinary-batches-stall-during-rebuild.md)
 - [Two revisions of one data frame are refused in one command](bugs/parquet-revisions-refused.md)
 - [The replay over a placeholder silently undid confirmed writes of other rows](bugs/placeholder-replay-drops-confirmed-write.md)

@@ -12,4 +12,4 @@ Status: open
 The rows have no structure that lists could use, and two thirds of their differences are outside the subspace. In 3 ms a search can score about 3,000 rows. By the correlation of the estimates, that would give a recall near 0.7,
 although the missed rows would be better than the returned ones by only about 0.0003. So the target needs either a tolerance in the promised recall, or codes in all dimensions for the rows of such clusters, like those of the outliers.
 
-Their recall has a test. Their cost has none.
+`a_search_among_near_duplicates_scores_few_of_them` in `crates/index/src/partition/subspace_tests.rs` is the expected failure. It has 12,000 such rows.

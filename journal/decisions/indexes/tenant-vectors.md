@@ -84,8 +84,23 @@ CPU is that of the whole process, at 3,000 searches/s or at 7,200 writes/s, for 
 The earlier runs would meet them, but 0.4.0 then had only 20 s of searches to build its partial indexes, instead of 70 s. The engine takes about half of a search, so the rest of the server limits the gain.
 Recall was 0.993 or more in all runs. On two shards with 200,000 × 64 rows in 20 tenants, it was 0.998, with no failure.
 
-**Queries of pure noise overload the node.** At 1,000 Gaussian queries a second, 20% to 64% failed, after a restart and without one. We suspect reference searches of the trees, and did not profile them.
+**Queries of pure noise overload the node.** At 1,000 Gaussian queries a second, 20% to 64% failed, after a restart and without one. [The bug](../../bugs/noise-queries-are-slow-in-large-tenants.md) has the cause.
 Release 0.4.0 was overloaded by them after a restart too, and was not tried later. The restarts above use mixtures of two stored rows.
+
+## With learned subspaces
+
+One calibration covers trees with and without a [subspace](projected-codes.md). `tenant_bench --base` ran once for each column on 228,000 MPNet rows. Cells have the recall after the load, and after 100,000 overwrites and a restart.
+
+| Tenant's rows | 20 tenants | 100, divided by topic |
+|---|---|---|
+| 4,000 to 10,000, with flat codes | 0.997; 0.997 | 0.996; 0.997 |
+| 10,000 to 16,384, without a subspace | 0.997; 0.991 | 0.998; 0.993 |
+| 16,384 to 33,000 | 0.997; 0.990 | 0.995; 0.989 |
+| More | 0.997; 0.986 | 0.993; 0.985 |
+| The same, for 100 hits | 1.000; 0.993 | 0.995; 0.994 |
+
+None of the 500 searches of a cell, or 250 for 100 hits, had a recall under 0.5. After the load, filtered searches had 0.993 or more, and each of 45,600 rows was found by its own vector.
+A tree with a subspace scored 30 to 57 rows, where one for a whole collection scores about 22. That was not investigated.
 
 ## Partial indexes of other collections
 
@@ -95,7 +110,7 @@ A collection that declares its tenants no longer needs them. Moving ranges and o
 
 ## Open
 
-- The header holds the state of every tree, and each save rewrites it.
+- The header holds the state of every tree, and each save rewrites it. A subspace adds 200 KB to that state at 768 dimensions.
 - A load decodes all sections before it fills the structures, so it briefly holds the image in memory.
 - A tenant's conversion lists and sorts its rows in one step, which would take seconds for tens of millions.
 - Nothing was measured with the vectors on disk, or beyond 3M rows.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use cpu_time::ProcessTime;
 use rand::prelude::*;
+use rand_distr::StandardNormal;
 use tempfile::TempDir;
 use tidegate_core::command::{CollectionDefinition, Operation, Upsert, Write};
 use tidegate_core::tenant::encode_id;
@@ -61,11 +62,16 @@ fn draw_tenants(arguments: &Arguments, vectors: &Matrix) -> Vec<u32> {
 impl Database {
     pub fn load(arguments: &Arguments) -> Self {
         let (length, seed) = (arguments.rows + QUERY_COUNT, arguments.seed);
-        let vectors = match (&arguments.base, arguments.dimension) {
+        let mut vectors = match (&arguments.base, arguments.dimension) {
             (Some(path), _) => read_npy(path).unwrap(),
             (None, dimension @ ..=64) => Generator::new(dimension, seed).generate_rows(0, length),
             (None, dimension) => TextLikeGenerator::new(dimension, seed).generate_rows(0, length),
         };
+        if arguments.noise {
+            let start = vectors.values.len() - QUERY_COUNT * vectors.dimension;
+            let rng = &mut StdRng::seed_from_u64(seed);
+            vectors.values[start..].fill_with(|| rng.sample(StandardNormal));
+        }
         let mut settings = CollectionSettings::new(vectors.dimension, Metric::Cosine);
         if vectors.dimension > 64 {
             settings.vector_type = VectorType::Float16;
@@ -137,6 +143,11 @@ impl Database {
 
     pub fn get_query(&self, index: usize) -> &[f32] {
         (self.vectors).get_row(self.tenants.len() + index % QUERY_COUNT)
+    }
+
+    /// Returns the vector with which `row` was loaded.
+    pub fn get_row(&self, row: usize) -> &[f32] {
+        self.vectors.get_row(row)
     }
 
     /// Writes `rows`. With `is_edit`, each vector moves a little towards that of the next row.

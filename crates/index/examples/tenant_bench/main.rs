@@ -36,6 +36,9 @@ struct Arguments {
     /// Divides the rows among the tenants by their first component, so that tenants differ in topics.
     #[arg(long)]
     correlated: bool,
+    /// Replaces the queries by Gaussian noise.
+    #[arg(long)]
+    noise: bool,
     /// Creates the collection without `tenant_attribute`.
     #[arg(long)]
     plain: bool,
@@ -71,6 +74,7 @@ fn main() {
     database.print_memory();
     reads::measure_searches(&database);
     if database.arguments.all_reads {
+        reads::count_missed_rows(&database);
         reads::measure_other_reads(&database);
     }
     measure_writes(&mut database);

@@ -13,13 +13,14 @@ use crate::database::{CREATED_RANGE, Database, QUERY_COUNT};
 
 const WARM_UP_DURATION: Duration = Duration::from_secs(10);
 /// The ranges of the sizes of tenants.
-const SIZE_RANGES: [Range<usize>; 7] = [
+const SIZE_RANGES: [Range<usize>; 8] = [
     0..usize::MAX,
     0..65,
     65..1_000,
     1_000..4_000,
     4_000..10_000,
-    10_000..33_000,
+    10_000..16_384,
+    16_384..33_000,
     33_000..usize::MAX,
 ];
 
@@ -136,7 +137,30 @@ pub fn measure_searches(database: &Database) {
             10,
         );
     }
+    let filters = draw_filters(database, &SIZE_RANGES[7], CREATED_RANGE, QUERY_COUNT / 2);
+    for k in [1, 100] {
+        print_search_row(database, &format!("The same, k = {k}"), &filters, k);
+    }
     println!();
+}
+
+/// Prints how many rows are not the first hit for their own vector. No row may have been edited.
+pub fn count_missed_rows(database: &Database) {
+    let view = database.open_view();
+    let rows = (0..database.tenants.len()).step_by(database.tenants.len().div_ceil(50_000));
+    let is_missed = |&row: &usize| {
+        let filter = format!(r#"{{"tenant":"{}"}}"#, database.tenants[row]);
+        let filter = Filter::parse(&filter).unwrap();
+        let query = SearchQuery {
+            vector: database.get_row(row),
+            k: 1,
+            filter: Some(&filter),
+            ..SearchQuery::default()
+        };
+        search_scores(&view, query)[0] < 0.9999
+    };
+    let (row_count, missed_count) = (rows.len(), rows.filter(is_missed).count());
+    println!("{missed_count} of {row_count} rows are not found by their own vector\n");
 }
 
 pub fn measure_other_reads(database: &Database) {
@@ -146,7 +170,7 @@ pub fn measure_other_reads(database: &Database) {
     print_search_row(database, "k = 1", &filters, 1);
     print_search_row(database, "k = 100", &filters, 100);
     for created_limit in [500, 500, 100, 20, 2] {
-        for sizes in [all_sizes, &SIZE_RANGES[6]] {
+        for sizes in [all_sizes, &SIZE_RANGES[7]] {
             let label = format!("{created_limit} in 1,000 of {sizes:?} rows");
             print_search_row(
                 database,

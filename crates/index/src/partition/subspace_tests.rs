@@ -3,6 +3,7 @@
 use rand::prelude::*;
 use tidegate_core::Metric;
 use tidegate_dataset::TextLikeGenerator;
+use tidegate_kernels::compute_dot;
 use tidegate_store::Slot;
 
 use super::PartitionIndex;
@@ -164,6 +165,41 @@ fn near_duplicates_that_differ_outside_the_subspace_keep_their_recall() {
         let recall = fixture.measure_recall(queries);
         assert!(recall >= 0.95, "recall at a noise of {noise} is {recall}");
     }
+}
+
+/// See `journal/bugs/near-duplicates-make-searches-slow.md`.
+#[test]
+#[should_panic(expected = "a search among near-duplicates scores")]
+fn a_search_among_near_duplicates_scores_few_of_them() {
+    /// A search can score this many rows in its target time of 3 ms.
+    const MAX_SCORED_DUPLICATE_COUNT: usize = 3_000;
+    let (rng, center) = (&mut StdRng::seed_from_u64(2), &generate_vectors(1, 0, 1)[0]);
+    let mut rows = Vec::from_iter((0..12_010).map(|_| add_noise(rng, center, 2e-2)));
+    let queries = rows.split_off(12_000);
+    let slots = list_slots(ROW_COUNT..ROW_COUNT + rows.len() as u32);
+    let mut fixture = build_fixture(Metric::Cosine, rows);
+    fixture.insert(&slots);
+    fixture.assert_recall(&queries);
+    let scored_count = fixture.count_scored_rows_at_work(&queries, None);
+    assert!(
+        scored_count <= MAX_SCORED_DUPLICATE_COUNT,
+        "a search among near-duplicates scores {scored_count} rows"
+    );
+}
+
+#[test]
+fn the_origin_and_the_axes_do_not_reveal_a_sampled_vector() {
+    // The private vector is long, unlike all others, and has copies in most of the sample.
+    let mut long_vector = generate_centers(&mut StdRng::seed_from_u64(3), DIMENSION, 1).remove(0);
+    let mut sample = generate_vectors(1, 0, 3_000);
+    long_vector.iter_mut().for_each(|value| *value *= 1_000.0);
+    sample.extend(vec![long_vector; 4_000]);
+    let subspace = Subspace::train(DIMENSION, &sample.concat(), 256).unwrap();
+    let origin_norm = compute_dot(&subspace.zero_head, &subspace.zero_head).sqrt();
+    assert!(origin_norm < 1.0, "the origin has a norm of {origin_norm}");
+    // Random axes would leave two thirds of it.
+    let remainder_share = subspace.measure_remainder_share(&sample[3_000]);
+    assert!(remainder_share > 0.5, "{remainder_share}");
 }
 
 #[test]

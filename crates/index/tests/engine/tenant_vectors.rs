@@ -9,6 +9,7 @@ use tempfile::TempDir;
 use tidegate_core::command::{CollectionDefinition, Operation, Upsert, Write};
 use tidegate_core::tenant::{decode_id, encode_id};
 use tidegate_core::{CollectionSettings, IndexKind, Metric, RowKey, Timestamp};
+use tidegate_dataset::TextLikeGenerator;
 use tidegate_filter::Filter;
 use tidegate_index::{ReadView, ScanCursor, SearchCost, SearchQuery};
 
@@ -23,11 +24,17 @@ const TENANTS: [(&str, Range<u64>); 4] = [
     ("large-tree", 5_000..15_000),
 ];
 const LISTED_ROW_COUNT: u64 = 30;
+/// The least dimension at which a tree learns a subspace.
+const LONG_DIMENSION: usize = 768;
 
 fn create_empty_fixture(metric: Metric) -> Fixture {
+    create_collection(CollectionSettings::new(DIMENSION, metric))
+}
+
+fn create_collection(settings: CollectionSettings) -> Fixture {
     let mut fixture = Fixture::open(TempDir::new().unwrap());
     fixture.apply(Operation::DefineCollection(CollectionDefinition {
-        settings: Some(CollectionSettings::new(DIMENSION, metric)),
+        settings: Some(settings),
         tenant_attribute: Some("tenant".into()),
         ..CollectionDefinition::default()
     }));
@@ -41,6 +48,13 @@ fn create_fixture(metric: Metric) -> Fixture {
     }
     wait_for_trees(&fixture);
     fixture
+}
+
+fn generate_long_rows(numbers: Range<u64>) -> Vec<TestRow> {
+    let generator = TextLikeGenerator::new(LONG_DIMENSION, 1);
+    let rows = generator.generate_rows(numbers.start, numbers.clone().count());
+    let vectors = rows.values.chunks(LONG_DIMENSION).map(<[f32]>::to_vec);
+    Vec::from_iter((numbers.zip(vectors)).map(|(number, vector)| TestRow::new(number, vector)))
 }
 
 fn format_id(tenant: &str, number: u64) -> String {
@@ -108,8 +122,12 @@ fn get_memory_bytes(fixture: &Fixture) -> u64 {
 
 /// Waits until `tenant` has a tree, whose searches differ in their entries, unlike those of a flat index.
 fn wait_for_tree(fixture: &Fixture, tenant: &str) {
+    wait_for_tree_search(fixture, tenant, &generate_queries(8));
+}
+
+/// Like [`wait_for_tree`], for the dimension of `queries`.
+fn wait_for_tree_search(fixture: &Fixture, tenant: &str, queries: &[Vec<f32>]) {
     fixture.wait_until_indexed();
-    let queries = generate_queries(8);
     wait_until("the tenant has a calibrated tree", || {
         let costs = queries
             .chunks(1)
@@ -486,4 +504,88 @@ fn a_rebuild_and_a_start_without_files_serve_only_once_every_tenant_has_its_stru
     assert_all_tenants_serve(&fixture);
     let filter = create_filter("bulk", "");
     fixture.assert_recall(&generate_queries(60), filter_query(&[], 10, &filter));
+}
+
+#[test]
+fn a_tenant_with_a_subspace_keeps_its_recall_and_a_purge_erases_its_axes() {
+    const AXIS_BYTES: usize = 256 * LONG_DIMENSION;
+    let count_subspaces = |files: &Files| {
+        let headers = (files.iter()).filter(|file| file.0.extension() != Some("part".as_ref()));
+        headers.map(|file| file.1.len()).sum::<usize>() / AXIS_BYTES
+    };
+    let tenants = [
+        ("flat", 0..1_000),
+        ("tree", 1_000..5_000),
+        ("projected", 5_000..22_000),
+    ]
+    .map(|(tenant, numbers)| (tenant, generate_long_rows(numbers)));
+    let queries = generate_long_rows(30_000..30_100).into_iter();
+    let queries = Vec::from_iter(queries.map(|row| row.vector));
+    let assert_tenants_serve = |fixture: &Fixture, tenants: &[(&str, Vec<TestRow>)]| {
+        for (tenant, rows) in tenants {
+            let rows = &rows[rows.len() - 100..];
+            assert_rows_are_found(&fixture.open_view(), tenant, rows);
+            fixture.assert_recall(&queries, filter_query(&[], 10, &create_filter(tenant, "")));
+        }
+    };
+
+    let mut fixture = create_collection(CollectionSettings::new(LONG_DIMENSION, Metric::Cosine));
+    fixture.engine.set_paused(true);
+    for (tenant, rows) in &tenants {
+        upsert_rows(&mut fixture, tenant, rows);
+    }
+    // A build learns the axes before the first row, and a stream only some time after the last.
+    let directory = fixture.close();
+    fs::remove_dir_all(directory.path().join("indexes")).unwrap();
+    let fixture = Fixture::open(directory);
+    fixture.open_view();
+    wait_for_tree_search(&fixture, "projected", &queries[..8]);
+    assert_tenants_serve(&fixture, &tenants);
+    let mut directory = fixture.close();
+
+    // The first purge follows the deletion of one row, and the second one that of the tenant.
+    for (numbers, tenant_count, subspace_count) in [(5_000..5_001, 3, 1), (5_001..22_000, 2, 0)] {
+        let key = RowKey::from_id(&format_id("projected", numbers.start)).0;
+        let files = read_vector_files(&directory);
+        assert!(has_marker(&files, &key.to_ne_bytes()));
+        assert_eq!(count_subspaces(&files), 1);
+        let mut fixture = Fixture::open(directory);
+        // The index keeps the deleted rows for this view.
+        let view = fixture.open_view();
+        for start in numbers.clone().step_by(5_000) {
+            delete_rows(
+                &mut fixture,
+                "projected",
+                start..numbers.end.min(start + 5_000),
+            );
+        }
+        fixture.engine.purge_files().unwrap();
+        let files = read_vector_files(&fixture.directory);
+        assert!(!has_marker(&files, &key.to_ne_bytes()));
+        assert_eq!(count_subspaces(&files), subspace_count);
+        drop(view);
+
+        let fixture = Fixture::open(fixture.close());
+        assert_tenants_serve(&fixture, &tenants[..tenant_count]);
+        directory = fixture.close();
+    }
+}
+
+/// See `journal/bugs/noise-queries-are-slow-in-large-tenants.md`.
+#[test]
+#[should_panic(expected = "a search for noise scans")]
+fn a_search_for_noise_scans_no_more_entries_than_flat_codes_have() {
+    let mut fixture = create_collection(CollectionSettings::new(LONG_DIMENSION, Metric::Cosine));
+    let (rows, rng) = (generate_long_rows(0..4_000), &mut StdRng::seed_from_u64(1));
+    upsert_rows(&mut fixture, "tree", &rows);
+    let queries = Vec::from_iter(rows[..8].iter().map(|row| row.vector.clone()));
+    wait_for_tree_search(&fixture, "tree", &queries);
+    let mut draw_noise =
+        || Vec::from_iter((0..LONG_DIMENSION).map(|_| rng.random_range(-1.0..1.0)));
+    let queries = Vec::from_iter((0..20).map(|_| draw_noise()));
+    let entry_count = measure_cost(&fixture, "tree", &queries).entry_count;
+    assert!(
+        entry_count <= rows.len(),
+        "a search for noise scans {entry_count} entries"
+    );
 }

@@ -215,6 +215,25 @@ mod tests {
         assert_eq!(flows, [0, 1, 1, 1, 1, 0, 1, 1, 1, 1]);
     }
 
+    /// See `journal/bugs/key-with-many-tenants-delays-other-keys.md`.
+    #[test]
+    #[should_panic(expected = "the second key gets")]
+    fn a_key_gains_no_cpu_time_by_naming_many_tenants() {
+        let (mut queue, now) = (FairQueue::new(usize::MAX, || true), Instant::now());
+        let [first, second] = [1, 2].map(|key_hash| Flow::new(key_hash, "notes"));
+        for tenant in 0..100 {
+            for flow in [first.with_tenant(&tenant.to_string()), second] {
+                assert!(push_read(&mut queue, flow.0, MILLISECOND, now).is_none());
+            }
+        }
+        let flows = (0..100).map(|_| queue.pop(now).unwrap().0.flow);
+        let read_count = flows.filter(|&flow| flow == second).count();
+        assert!(
+            read_count >= 45,
+            "the second key gets {read_count} of 100 reads"
+        );
+    }
+
     #[test]
     fn a_full_queue_drops_an_item_of_the_longest_backlog() {
         let (mut queue, now) = (FairQueue::new(4, || true), Instant::now());

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use tidegate_core::Metric;
+use tidegate_dataset::TextLikeGenerator;
 use tidegate_store::Slot;
 
 use crate::conformance::fixture::{Fixture, Vectors, generate_data};
@@ -148,11 +149,25 @@ fn a_lost_part_loses_only_its_own_rows() {
 #[test]
 fn saves_and_purges_leave_no_entry_of_an_expired_row() {
     let (rows, _) = generate_data(32, ROW_COUNT as usize, |_, _| {});
+    assert_expired_entries_are_erased(rows, 7_000);
+}
+
+#[test]
+fn saves_and_purges_leave_no_projected_entry_of_an_expired_row() {
+    let rows = TextLikeGenerator::new(768, 1).generate_rows(0, 18_000);
+    let rows = rows.values.chunks(768).map(<[f32]>::to_vec).collect();
+    let loaded = assert_expired_entries_are_erased(rows, 17_000);
+    assert!(loaded.tree.load().subspace.is_some());
+}
+
+/// Saves `rows`, the first `base_count` as a base, and purges a third. Returns the index that the image loads.
+fn assert_expired_entries_are_erased(rows: Vec<Vec<f32>>, base_count: usize) -> PartitionIndex {
+    let (dimension, mut slot_map) = (rows[0].len(), list_slots(0..rows.len() as u32));
     let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
-    let (mut image, mut slot_map) = (MemoryImage::default(), list_slots(0..ROW_COUNT));
+    let mut image = MemoryImage::default();
     image.expired_slots = slot_map.iter().copied().step_by(6).collect();
     // The second save journals its rows.
-    for slots in slot_map.chunks(7_000) {
+    for slots in slot_map.chunks(base_count) {
         fixture.insert(slots);
         image.save_changes(&fixture.index, slots);
     }
@@ -179,11 +194,12 @@ fn saves_and_purges_leave_no_entry_of_an_expired_row() {
         .iter_mut()
         .step_by(3)
         .for_each(|slot| *slot = Slot::NONE);
-    let loaded = PartitionIndex::new(32, Metric::Cosine);
+    let loaded = PartitionIndex::new(dimension, Metric::Cosine);
     image
         .load_index(&loaded, &slot_map, &Vectors(Vec::new()))
         .unwrap();
     assert!(list_entries(&loaded) == expected);
+    loaded
 }
 
 #[test]
