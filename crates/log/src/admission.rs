@@ -47,8 +47,8 @@ use crate::raft_types::{StoredMembership, to_position};
 use crate::record_exchange::{fetch_record_report, report_record};
 use crate::rejoin::{
     EvidenceRule, Fence, LogPosition, MemberReport, PartialRejoin, RecordId, RecordReport,
-    RoundConditions, RunReports, Waiver, can_commit_alone, find_evidence_rule, find_latest_records,
-    find_valid_confirmations,
+    RoundConditions, RunReports, Waiver, can_commit_alone, can_count_confirmations,
+    find_evidence_rule, find_latest_records, find_valid_confirmations, get_epoch,
 };
 use crate::report_delivery::send_report_to_quorum;
 use crate::status::RecoveryCause;
@@ -118,7 +118,8 @@ struct RejoinCoordinator<'a> {
     member_logs: BTreeMap<ReplicaId, MemberLog>,
     started_at: Instant,
     quorum_reported_at: Option<Instant>,
-    record_reports: BTreeMap<ReplicaId, RecordReport>,
+    /// Each report, with a description of its sender from before the report.
+    record_reports: BTreeMap<ReplicaId, (NodeDescription, RecordReport)>,
     branches: ReportedBranches,
 }
 
@@ -133,6 +134,25 @@ pub(crate) fn add_leaving_voters(node: &mut NodeDescription, committed: &StoredM
 /// Orders nodes by their logs. Among equal logs, fewer voters mean that more is known to be committed.
 pub(crate) fn rank_description(node: &NodeDescription) -> (Option<LogPosition>, Reverse<usize>) {
     (node.report.last_log, Reverse(node.report.voters.len()))
+}
+
+/// Returns `report` of `node`, without its confirmations if the log of `newest` has an entry that
+/// revokes them and `node` lacks it.
+fn filter_confirmations(
+    report: &RecordReport,
+    node: &NodeDescription,
+    newest: &NodeDescription,
+) -> RecordReport {
+    let get_log_epoch =
+        |node: &NodeDescription| node.report.last_log.map(|last| get_epoch(last.term));
+    let voter_sets = node.membership.membership().get_joint_config();
+    let mut report = report.clone();
+    if get_log_epoch(node) < get_log_epoch(newest)
+        || !can_count_confirmations(node.member.replica, voter_sets, &newest.report.voters)
+    {
+        report.confirmations.clear();
+    }
+    report
 }
 
 /// Returns once this node is admitted and has caught up with its fence, or its disk has failed.
@@ -503,9 +523,11 @@ impl RejoinCoordinator<'_> {
             .get_fence()
             .filter(|_| !self.lacks_source())?;
         let (replica, newest) = (self.context.get_replica(), self.newest.as_ref()?);
-        let mut reports = self.record_reports.clone();
-        reports.insert(replica, report_record(self.context));
-        reports.retain(|member, _| newest.report.voters.contains(member));
+        let own = (self.own.as_ref()?.0.clone(), report_record(self.context));
+        let reports = (self.record_reports.iter().chain([(&replica, &own)]))
+            .filter(|(member, _)| newest.report.voters.contains(member))
+            .map(|(&member, (node, report))| (member, filter_confirmations(report, node, newest)))
+            .collect();
         let quorum_size = newest.report.voters.len() / 2 + 1;
         let confirmed = find_latest_records(&reports, quorum_size)
             .into_keys()
@@ -682,7 +704,7 @@ impl RejoinCoordinator<'_> {
             self.member_seeds.insert(*replica, seed_urls);
             self.member_logs.insert(*replica, log);
             self.record_reports
-                .extend(record_report.map(|report| (*replica, report)));
+                .extend(record_report.map(|report| (*replica, (node.clone(), report))));
             let mut rejoin = self.consensus.rejoin.lock();
             // A fence from reports can require an uncommitted entry that only one member has.
             let prefers_record =

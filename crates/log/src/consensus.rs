@@ -181,8 +181,12 @@ impl Consensus {
             wal.clone(),
             StateMachine::new(applier.clone()),
         );
+        let raft = raft.await.map_err(io::Error::other)?;
+        let membership = raft
+            .with_raft_state(|state| StoredMembership::clone(state.membership_state.effective()));
+        wal.set_membership(membership.await.map_err(io::Error::other)?);
         Ok(Self {
-            raft: raft.await.map_err(io::Error::other)?,
+            raft,
             wal,
             applier,
             rejoin,

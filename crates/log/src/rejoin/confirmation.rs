@@ -8,8 +8,17 @@
 //! A member triggers that revocation by naming another record, or none, in a connection's greeting
 //! or in a rejoin entry. A sole voter has nobody to confirm its record, so it awaits its seeds at
 //! every start.
+//!
+//! A rejoin therefore leaves at most `quorum_size - 2` voters with a stale confirmation, but any
+//! number of learners and waived members. To keep that bound, a replica revokes all its confirmations:
+//!
+//! - before it installs a checkpoint, which may skip any entry;
+//! - at the first entry of an epoch, because the recovery may have waived it;
+//! - at a membership entry that completes its promotion or lowers the quorum size.
+//!
+//! The confirmations of a replica whose log lacks such an entry do not count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -71,4 +80,78 @@ pub fn find_valid_confirmations(
             || records.keys().filter(is_holder).count() >= quorum_size
     });
     Some(confirmations)
+}
+
+/// Returns whether `replica` keeps its confirmations when its log goes from the voter sets `previous`
+/// to `next`. `previous` is empty if it is unknown.
+pub(crate) fn can_keep_confirmations(
+    replica: ReplicaId,
+    previous: &[BTreeSet<ReplicaId>],
+    next: &[BTreeSet<ReplicaId>],
+) -> bool {
+    let quorum_size = next.iter().map(get_quorum_size).max().unwrap_or(0);
+    // A joint entry only begins a promotion, and a voter that is down could not be confirmed again.
+    is_full_voter(replica, previous, quorum_size)
+        || matches!(next, [outgoing, _] if !outgoing.contains(&replica))
+}
+
+/// Returns whether the confirmations of `replica`, whose own log has `voter_sets`, count toward a
+/// quorum of `voters`.
+pub(crate) fn can_count_confirmations(
+    replica: ReplicaId,
+    voter_sets: &[BTreeSet<ReplicaId>],
+    voters: &BTreeSet<ReplicaId>,
+) -> bool {
+    // If `replica` alone raises the quorum size, its confirmation replaces no other voter's.
+    let raises_quorum_size = |outgoing: &BTreeSet<ReplicaId>| {
+        outgoing.len() > 1
+            && voters.symmetric_difference(outgoing).eq([&replica])
+            && get_quorum_size(voters) > get_quorum_size(outgoing)
+    };
+    is_full_voter(replica, voter_sets, get_quorum_size(voters))
+        || voter_sets.first().is_some_and(raises_quorum_size)
+}
+
+/// Returns whether each of `voter_sets` contains `replica` and has a quorum of at most `quorum_size`.
+fn is_full_voter(
+    replica: ReplicaId,
+    voter_sets: &[BTreeSet<ReplicaId>],
+    quorum_size: usize,
+) -> bool {
+    !voter_sets.is_empty()
+        && (voter_sets.iter())
+            .all(|voters| voters.contains(&replica) && get_quorum_size(voters) <= quorum_size)
+}
+
+fn get_quorum_size(voters: &BTreeSet<ReplicaId>) -> usize {
+    voters.len() / 2 + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Voters = &'static [ReplicaId];
+
+    #[test]
+    fn confirmations_from_before_a_promotion_or_a_lower_quorum_size_do_not_count() {
+        let cases: [(&[Voters], Voters, bool); 10] = [
+            (&[&[1, 2, 3]], &[1, 2, 3], true),
+            (&[&[1, 2, 3]], &[1, 2, 3, 4, 5], true),
+            (&[&[0, 1, 2]], &[1, 2, 3], false),
+            (&[&[0, 1, 2], &[1, 2, 3]], &[1, 2, 3], false),
+            (&[&[0, 1, 2], &[1, 2, 3]], &[0, 1, 2, 3], true),
+            (&[&[0, 1, 2]], &[0, 1, 2, 3], true),
+            (&[&[1, 2]], &[1, 2, 3], false),
+            (&[&[1]], &[1, 3], false),
+            (&[&[0, 1, 2, 3, 4, 5]], &[0, 1, 2, 3, 4], false),
+            (&[], &[1, 2, 3], false),
+        ];
+        let to_set = |voters: &Voters| voters.iter().copied().collect();
+        for (voter_sets, voters, expected) in cases {
+            let voter_sets: Vec<_> = voter_sets.iter().map(to_set).collect();
+            let is_counted = can_count_confirmations(3, &voter_sets, &to_set(&voters));
+            assert_eq!(is_counted, expected, "{voter_sets:?} toward {voters:?}");
+        }
+    }
 }

@@ -73,6 +73,7 @@ use serde::{Deserialize, Serialize};
 pub use self::confirmation::{
     RecordId, RecordReport, find_latest_records, find_valid_confirmations,
 };
+pub(crate) use self::confirmation::{can_count_confirmations, can_keep_confirmations};
 pub use self::memberships::{
     MembershipRecord, MembershipRecords, ProposedVoter, RevivableMembership, RevivalCause,
     count_dispensable_standbys,

@@ -27,6 +27,10 @@ pub(crate) async fn install_snapshot(
         append_guard = Some(consensus.append_lock.write().await);
         check_base(context, consensus, base).await?;
     }
+    // The skipped entries may revoke any confirmation, and a crash can follow the installation.
+    if let Some(record_file) = &context.record_file {
+        record_file.revoke_all_records()?;
+    }
     let response = consensus.raft.install_full_snapshot(vote, snapshot).await;
     drop(append_guard);
     if response.map_err(io::Error::other)?.vote != vote {
@@ -99,7 +103,7 @@ mod tests {
                 zone: "a".into(),
             };
             let config = LogConfig {
-                flush_record_directory: None,
+                flush_record_directory: Some(directory.path().join("records")),
                 ..LogConfig::new(directory.path().join("log"), member)
             };
             let rows_directory = directory.path().join("rows");
@@ -133,6 +137,36 @@ mod tests {
                 _directory: directory,
             }
         }
+
+        /// Spools the difference to the state of `source`, and returns its snapshot and its base.
+        fn download_difference(&self, source: &Self) -> (Snapshot, Timestamp) {
+            let context = &self.context;
+            let base = context.store.get_applied_timestamp();
+            let source_state = source.consensus.applier.pin_source_state(base).unwrap();
+            let directory = context.get_download_directory();
+            Spool::write_difference(&directory, &source_state, &context.store).unwrap();
+            let header_id = HeaderId::from_header(&source_state.encode_header().unwrap());
+            let spool = Spool::open(&directory, header_id).unwrap();
+            let state = AppliedState::decode(spool.get_log_state()).unwrap();
+            (state.into_snapshot(SnapshotData::Difference), base)
+        }
+    }
+
+    #[tokio::test]
+    async fn an_installation_revokes_all_confirmations() {
+        let (source, receiver) = (Follower::start(2, 2).await, Follower::start(1, 0).await);
+        let (context, consensus) = (&receiver.context, &receiver.consensus);
+        let record_file = context.record_file.as_ref().unwrap();
+        let revocation_count = record_file.get_revocation_count(2);
+        record_file.confirm_record(2, 7, revocation_count).unwrap();
+        assert!(record_file.has_confirmation(2));
+        let (snapshot, base) = receiver.download_difference(&source);
+        let installation =
+            install_snapshot(context, consensus, create_leader_vote(), snapshot, base);
+        installation.await.unwrap();
+        // A report that was requested before the installation arrives after it.
+        record_file.confirm_record(2, 7, revocation_count).unwrap();
+        assert!(!record_file.has_confirmation(2));
     }
 
     #[tokio::test]
@@ -141,14 +175,7 @@ mod tests {
         for step_count in 0.. {
             let receiver = Follower::start(1, 0).await;
             let (context, consensus) = (&receiver.context, &receiver.consensus);
-            let base = context.store.get_applied_timestamp();
-            let source_state = source.consensus.applier.pin_source_state(base).unwrap();
-            let directory = context.get_download_directory();
-            Spool::write_difference(&directory, &source_state, &context.store).unwrap();
-            let header_id = HeaderId::from_header(&source_state.encode_header().unwrap());
-            let spool = Spool::open(&directory, header_id).unwrap();
-            let state = AppliedState::decode(spool.get_log_state()).unwrap();
-            let snapshot = state.into_snapshot(SnapshotData::Difference);
+            let (snapshot, base) = receiver.download_difference(&source);
 
             let vote = create_leader_vote();
             let mut installation = pin!(install_snapshot(context, consensus, vote, snapshot, base));

@@ -72,6 +72,8 @@ struct State {
     /// The fence to put in the flush record.
     fence: Option<Fence>,
     index: EntryIndex,
+    /// The newest membership in the log. It has no voters while it is unknown.
+    membership: StoredMembership,
     callbacks: Vec<FlushCallback>,
     requested_flush_count: u64,
     completed_flush_count: u64,
@@ -159,6 +161,7 @@ impl Wal {
                 hard_state: log.hard_state,
                 fence,
                 index: log.index,
+                membership: StoredMembership::default(),
                 callbacks: Vec::new(),
                 requested_flush_count: 0,
                 completed_flush_count: 0,
@@ -234,6 +237,11 @@ impl Wal {
     /// each flush also makes the log's end durable outside the segments.
     pub(crate) fn set_is_sole_voter(&self, is_sole_voter: bool) {
         self.shared.state.lock().is_sole_voter = is_sole_voter;
+    }
+
+    /// Sets the newest membership of the opened log. Call it before the first append from a leader.
+    pub(crate) fn set_membership(&self, membership: StoredMembership) {
+        self.shared.state.lock().membership = membership;
     }
 
     pub(crate) fn get_last_log_id(&self) -> Option<LogId> {

@@ -5,11 +5,14 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 
-use super::{MAX_READ_BYTES, Wal};
+use super::{MAX_READ_BYTES, RecordFile, State, Wal};
 use crate::prefetch::prefetch_rows;
-use crate::raft_types::{Entry, LogId, Types, Vote, get_rejoining_replica};
+use crate::raft_types::{
+    Entry, LogId, StoredMembership, Types, Vote, get_rejoining_replica, get_term,
+};
+use crate::rejoin::{can_keep_confirmations, get_epoch};
 
 impl RaftLogReader<Types> for Wal {
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
@@ -78,10 +81,11 @@ impl RaftLogStorage<Types> for Wal {
             if let Some(store) = self.shared.store.get() {
                 prefetch_rows(store, &entry);
             }
-            if let Some((replica, record_id)) = get_rejoining_replica(&entry)
-                && let Some(record_file) = &self.shared.record_file
-            {
-                record_file.revoke_other_records(replica, record_id)?;
+            if let Some(record_file) = &self.shared.record_file {
+                revoke_confirmations(record_file, &state, &entry)?;
+            }
+            if let EntryPayload::Membership(membership) = &entry.payload {
+                state.membership = StoredMembership::new(Some(entry.log_id), membership.clone());
             }
             state.index.append(entry);
         }
@@ -92,13 +96,40 @@ impl RaftLogStorage<Types> for Wal {
 
     /// The next frame records the truncation, together with the entries that replace the old ones.
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.shared.state.lock().index.truncate_after(last_log_id);
+        let mut state = self.shared.state.lock();
+        if state.membership.log_id().index() > last_log_id.index() {
+            state.membership = StoredMembership::default();
+        }
+        state.index.truncate_after(last_log_id);
         Ok(())
     }
 
     /// Segments are deleted after the next frame. Until then a restart only finds more entries.
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.shared.state.lock().index.purge_through(log_id);
+        let mut state = self.shared.state.lock();
+        // An installed checkpoint may have skipped a membership entry.
+        if Some(log_id.index) > state.index.get_last().index() {
+            state.membership = StoredMembership::default();
+        }
+        state.index.purge_through(log_id);
+        Ok(())
+    }
+}
+
+/// Revokes the confirmations that must not outlast the append of `entry` to the log in `state`.
+/// `rejoin/confirmation.rs` has the rules.
+fn revoke_confirmations(record_file: &RecordFile, state: &State, entry: &Entry) -> io::Result<()> {
+    let get_log_epoch = |log_id: LogId| get_epoch(get_term(&log_id));
+    let starts_epoch =
+        get_log_epoch(entry.log_id) > state.index.get_last().map_or(0, get_log_epoch);
+    let previous = state.membership.membership().get_joint_config();
+    let invalidates_confirmations = matches!(&entry.payload, EntryPayload::Membership(next)
+        if !can_keep_confirmations(record_file.replica, previous, next.get_joint_config()));
+    if starts_epoch || invalidates_confirmations {
+        record_file.revoke_all_records()
+    } else if let Some((replica, record_id)) = get_rejoining_replica(entry) {
+        record_file.revoke_other_records(replica, record_id)
+    } else {
         Ok(())
     }
 }

@@ -44,6 +44,8 @@ struct State {
 
 pub(crate) struct RecordFile {
     pub(super) path: PathBuf,
+    /// The replica that owns the record.
+    pub(super) replica: ReplicaId,
     file: File,
     state: Mutex<State>,
     /// Makes an admitted node ask now for the records that it has not confirmed.
@@ -72,6 +74,7 @@ impl RecordFile {
         let record_file = Self {
             file: options.write(true).create(true).open(&path)?,
             path,
+            replica: member.replica,
             state: Mutex::new(State {
                 content,
                 revocation_counts: BTreeMap::new(),
@@ -163,6 +166,17 @@ impl RecordFile {
                 .entry(peer)
                 .and_modify(|count| *count += 1);
         }
+        self.write_content(&state.content)
+    }
+
+    /// Revokes every confirmation, and discards the reports that have been requested.
+    pub(crate) fn revoke_all_records(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.content.confirmations.clear();
+        for count in state.revocation_counts.values_mut() {
+            *count += 1;
+        }
+        self.wakeup.send_replace(());
         self.write_content(&state.content)
     }
 

@@ -357,6 +357,75 @@ async fn a_rejoin_entry_revokes_the_confirmation_of_any_other_record() {
     }
 }
 
+/// Returns an entry with the membership of `voter_sets`.
+fn make_membership_entry(index: u64, voter_sets: &[&[u32]]) -> Entry {
+    let voter_sets = voter_sets.iter().map(|set| set.iter().copied().collect());
+    let membership = openraft::Membership::new_with_defaults(voter_sets.collect(), 0..6);
+    Entry {
+        log_id: make_log_id(1, index),
+        payload: openraft::EntryPayload::Membership(membership),
+    }
+}
+
+/// Confirms a record of replica 1, appends `entry`, and returns whether the confirmation remains.
+async fn append_after_confirmation(wal: &mut Wal, entry: Entry) -> bool {
+    let record_file = wal.shared.record_file.clone().unwrap();
+    let revocation_count = record_file.get_revocation_count(1);
+    record_file.confirm_record(1, 7, revocation_count).unwrap();
+    wal.append([entry], IOFlushed::noop()).await.unwrap();
+    // A report that was requested before the entry arrives after it.
+    record_file.confirm_record(1, 7, revocation_count).unwrap();
+    record_file.has_confirmation(1)
+}
+
+#[tokio::test]
+async fn a_promotion_or_a_lower_quorum_size_revokes_all_confirmations() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut wal, _guard) = open_with_record(root.path(), "log");
+    let first_entry = make_membership_entry(0, &[&[1, 2, 3]]);
+    append_after_confirmation(&mut wal, first_entry).await;
+    // The log belongs to replica 0.
+    let steps: [(&[&[u32]], bool); 10] = [
+        (&[&[1, 2, 3], &[0, 1, 2]], true),
+        (&[&[0, 1, 2]], false),
+        (&[&[0, 1, 2], &[0, 1, 3]], true),
+        (&[&[0, 1, 3]], true),
+        (&[&[0, 1, 3], &[0, 1, 2, 3, 4, 5]], true),
+        (&[&[0, 1, 2, 3, 4, 5]], true),
+        (&[&[0, 1, 2, 3, 4, 5], &[0, 1, 2, 3, 4]], true),
+        (&[&[0, 1, 2, 3, 4]], false),
+        (&[&[1, 2, 3, 4]], true),
+        (&[&[0, 1, 2, 3, 4]], false),
+    ];
+    for (index, (voter_sets, expected)) in (1..).zip(steps) {
+        let entry = make_membership_entry(index, voter_sets);
+        let is_confirmed = append_after_confirmation(&mut wal, entry).await;
+        assert_eq!(is_confirmed, expected, "entry {index}: {voter_sets:?}");
+    }
+    // A promotion that replaces a truncated one revokes them again.
+    wal.truncate_after(Some(make_log_id(1, 9))).await.unwrap();
+    let entry = make_membership_entry(10, &[&[0, 1, 2, 3, 4]]);
+    assert!(!append_after_confirmation(&mut wal, entry).await);
+}
+
+#[tokio::test]
+async fn the_first_entry_of_an_epoch_revokes_all_confirmations() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut wal, _guard) = open_with_record(root.path(), "log");
+    let epoch_term = crate::rejoin::get_first_term(1);
+    let steps = [
+        (1, true),
+        (2, true),
+        (epoch_term, false),
+        (epoch_term + 1, true),
+    ];
+    for (index, (term, expected)) in (0..).zip(steps) {
+        let entry = make_entry(make_log_id(term, index));
+        let is_confirmed = append_after_confirmation(&mut wal, entry).await;
+        assert_eq!(is_confirmed, expected, "term {term}");
+    }
+}
+
 #[tokio::test]
 async fn an_unreadable_last_block_is_a_loss_and_not_a_torn_write() {
     let directory = tempfile::tempdir().unwrap();
