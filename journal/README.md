@@ -673,6 +673,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [After a power loss, a single node misses the loss of its log's end](bugs/power-loss-hides-lost-log-tail.md)
 - [`proceed-without` marked an intact participant as diverged](bugs/proceed-without-diverges-survivor.md)
 - [25: `proceed-without` failed if a node had missed a replacement](bugs/proceed-without-waits-for-replaced-member.md)
+- [A promoted standby admits an old disk, and an acknowledged write is lost](bugs/promoted-standby-admits-old-disk.md)
 - [A write that was in flight during a promotion could rest on a learner's log](bugs/promotion-commits-write-on-learner.md)
 - [`purge` reports a stopped node as purged if another node answers at its URL](bugs/purge-counts-other-node-at-url.md)
 - [A purge during a rebuild deleted the saved index](bugs/purge-during-rebuild-drops-index.md)

@@ -12,6 +12,7 @@ The repair was `member replace`, and then new seeds on every node. Read capacity
 The membership entry and the peer messages use postcard, which has no optional fields, so a flag in `Member` would have changed the format of every log and checkpoint.
 Instead every learner is a standby, and `--standby` only makes an unlisted node ask to be listed. Backpressure, space alarms, checksum votes and fences already counted only voters. Three places did not:
 a learner could relay fragments to the voters of its zone, counted itself in its quorum's round trip, and raised the voters' terms in partial rounds.
+We missed a fourth: its [confirmations of flush records](../../bugs/promoted-standby-admits-old-disk.md) outlasted its promotion.
 
 ## What happens to the replaced voter
 
