@@ -118,3 +118,15 @@ Among 65,000 rows that are one vector plus isotropic noise, heads keep a third o
 
 Rows above a cosine of about 0.999 have nearly equal heads after rounding, so their lists are ranked by chance. The model often ended such a search after its first round, at a recall of 0.5 to 0.85, in three of four seeds.
 A search now continues until a round has no list that near. Seven seeds then had 1.0.
+
+## Groups of similar rows
+
+An independent tester (a model) wrote 20 groups of 500 similar rows into 40,000 MPNet rows. Searches within the groups had a recall of 0.74 to 0.80, where 0.4.0 had 1.0. Such rows are far nearer to each other than to their centroid,
+so their codes have one large error in common. The tenth estimate was then far below the tenth distance, and excluded true neighbors. Now the exact distances raise that bound by up to four standard errors.
+If the standard error exceeds a tenth of the hits' distance, the rounds are repeated against exact distances alone. Cells are the recall and the scored rows at a fixed work, for groups of 400 rows at a center plus a multiple of an MPNet row or of noise.
+
+| Rule | Ordinary queries | 0.03 times a row | 0.1 | 0.3 | 0.05 times noise |
+|---|---|---|---|---|---|
+| Before | 0.984; 21 | 0.722; 72 | 0.981; 34 | 0.929; 36 | 0.705; 263 |
+| The raised bound, and a repetition above 0.25 | 0.984; 21 | 0.989; 110 | 0.986; 35 | 0.943; 37 | 0.998; 397 |
+| **Exact distances alone above 0.1** | 0.984; 21 | 0.991; 111 | 0.992; 40 | 0.975; 62 | 0.999; 397 |

@@ -18,6 +18,12 @@ const MAX_EXPECTED_BIAS: f32 = 0.3;
 /// Remainders that are farther apart than estimated add this share of the excess to the standard error.
 const RELATIVE_EXCESS_ERROR: f32 = 0.08;
 
+/// The estimates of similar rows share their error, so the `k`-th can be too low by this many standard errors.
+const MAX_SHARED_ERROR: f32 = 4.0;
+
+/// Estimates whose standard error exceeds this share of the hits' distance cannot be compared with each other.
+const MAX_RELATIVE_ERROR: f32 = 0.1;
+
 /// The assumed correlation of the errors of a row's two entries. Their residuals are similar.
 const ERROR_CORRELATION: f32 = 0.6;
 
@@ -93,6 +99,8 @@ pub(super) struct Estimates {
     remainder_spread: f32,
     /// By how much the exact bound has exceeded `bound`, beyond what is expected.
     excess: f32,
+    /// The exact bound after the last batch, or negative infinity.
+    scored_bound: f32,
 }
 
 impl Estimates {
@@ -102,6 +110,7 @@ impl Estimates {
         self.hits.clear();
         (self.remainder, self.bound, self.remainder_spread) = (remainder, f32::INFINITY, 0.0);
         (self.remainder_distance, self.standard_error, self.excess) = (0.0, 0.0, 0.0);
+        self.scored_bound = f32::NEG_INFINITY;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -128,11 +137,27 @@ impl Estimates {
         self.bound
     }
 
+    /// Returns whether the hits that have been scored are too near for their codes.
+    fn is_coarse(&self) -> bool {
+        self.scored_bound.is_finite()
+            && self.standard_error > MAX_RELATIVE_ERROR * self.scored_bound
+    }
+
+    /// Returns that score, raised by the error of the hits' codes that their exact distances have shown.
+    fn get_corrected_bound(&self) -> f32 {
+        if self.is_coarse() {
+            return f32::INFINITY;
+        }
+        let shown_bound = self.scored_bound - MAX_EXPECTED_BIAS * self.remainder_distance;
+        let max_bound = self.bound + MAX_SHARED_ERROR * self.standard_error;
+        self.bound.max(shown_bound.min(max_bound))
+    }
+
     /// Returns the score that a head must beat, if the rows that were scored exactly have `exact_bound`.
     /// A scan knows no remainders, so that score is raised by `margin` times their variation.
     pub fn get_head_bound(&self, exact_bound: f32, margin: f32) -> f32 {
         let rounding_error = 2.0 * self.remainder.rounding_error;
-        let estimated_bound = self.bound - self.remainder_distance
+        let estimated_bound = self.get_corrected_bound() - self.remainder_distance
             + margin * (self.remainder_spread + RELATIVE_EXCESS_ERROR * self.excess);
         estimated_bound.min(exact_bound) + rounding_error
     }
@@ -155,6 +180,10 @@ impl Estimates {
         // `max` replaces the NaN of two infinite bounds.
         self.excess = (exact_bound - self.bound - expected_excess).max(0.0);
         self.excess = self.excess.min(f32::MAX);
+        self.scored_bound = exact_bound;
+        if self.is_coarse() {
+            self.excess = self.excess.max(self.standard_error);
+        }
         // Rounding makes such hits equal, so their estimates say nothing about their order.
         if exact_bound < self.remainder.rounding_error {
             self.excess = self.excess.max(self.remainder.rounding_error);
@@ -274,7 +303,7 @@ impl Estimates {
         margin: f32,
         length: usize,
     ) -> impl Iterator<Item = u32> {
-        let (remainder, bound, excess) = (self.remainder, self.bound, self.excess);
+        let (remainder, bound, excess) = (self.remainder, self.get_corrected_bound(), self.excess);
         self.rank_candidates(length, |candidate| {
             let estimate = &candidate.estimate;
             let errors = [

@@ -203,6 +203,32 @@ fn the_origin_and_the_axes_do_not_reveal_a_sampled_vector() {
 }
 
 #[test]
+fn groups_of_similar_rows_that_are_far_from_their_centroids_keep_their_recall() {
+    const GROUP_COUNT: usize = 20;
+    let centers = generate_vectors(1, 1 << 32, GROUP_COUNT);
+    let draw_members = |start: u64, count: usize| {
+        let offsets = generate_vectors(1, start, count).into_iter();
+        Vec::from_iter(offsets.zip(centers.iter().cycle()).map(|(offset, center)| {
+            Vec::from_iter(
+                center
+                    .iter()
+                    .zip(offset)
+                    .map(|(value, offset)| value + 0.1 * offset),
+            )
+        }))
+    };
+    let (rows, queries) = (
+        draw_members(1 << 33, 4_000),
+        draw_members(1 << 34, QUERY_COUNT),
+    );
+    let slots = list_slots(ROW_COUNT..ROW_COUNT + rows.len() as u32);
+    let mut fixture = build_fixture(Metric::Cosine, rows);
+    fixture.insert(&slots);
+    let recall = fixture.measure_recall_at_work(&queries, Some(3.0));
+    assert!(recall >= 0.97, "recall is {recall}");
+}
+
+#[test]
 fn hidden_rows_and_copies_are_not_estimated_hits() {
     let copies = generate_vectors(1, 0, 3_000);
     let slots = list_slots(ROW_COUNT..ROW_COUNT + copies.len() as u32);
