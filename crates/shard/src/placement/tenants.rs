@@ -27,8 +27,13 @@ const MAX_TRAINED_IMBALANCE: f64 = 1.2;
 pub struct TenantShards {
     /// The collection's `tenant_attribute`.
     pub(crate) attribute: String,
-    /// The rows of a tenant with several shards are divided by the hash of their ids.
-    listed_shards: BTreeMap<String, Vec<u32>>,
+    /// By [`hash_tenant`]. The rows of a tenant with several shards are divided by the hash of their ids.
+    listed_shards: BTreeMap<u32, Vec<u32>>,
+}
+
+/// A layout outlives a purge, so it holds no name. Tenants with equal hashes only share their shards.
+fn hash_tenant(tenant: &str) -> u32 {
+    hash_id(tenant, u32::MAX)
 }
 
 fn get_tenant(stored_id: &str) -> &str {
@@ -74,7 +79,7 @@ impl TenantShards {
 
     /// Returns the shards that can have rows of `tenant`, in the form that stored ids have it.
     pub(crate) fn list_shards(&self, tenant: &str, shard_count: u32) -> ShardList {
-        match self.listed_shards.get(tenant) {
+        match self.listed_shards.get(&hash_tenant(tenant)) {
             Some(shards) => ShardList::from_slice(shards),
             None => ShardList::from_slice(&[hash_id(tenant, shard_count)]),
         }
@@ -82,7 +87,7 @@ impl TenantShards {
 
     pub(super) fn assign_row(&self, stored_id: &str, shard_count: u32) -> u32 {
         let tenant = get_tenant(stored_id);
-        match self.listed_shards.get(tenant) {
+        match self.listed_shards.get(&hash_tenant(tenant)) {
             Some(shards) => shards[hash_id(stored_id, shards.len() as u32) as usize],
             None => hash_id(tenant, shard_count),
         }
@@ -94,7 +99,7 @@ fn pack_tenants(
     tenants: &[(&str, f64)],
     max_part_share: f64,
     loads: &mut [f64],
-) -> BTreeMap<String, Vec<u32>> {
+) -> BTreeMap<u32, Vec<u32>> {
     let mut order = Vec::from_iter(0..loads.len() as u32);
     let pack_tenant = |&(tenant, share): &(&str, f64)| {
         let part_count = ((share / max_part_share).ceil() as usize).min(loads.len());
@@ -105,7 +110,7 @@ fn pack_tenants(
         for &shard in &shards {
             loads[shard as usize] += share / part_count as f64;
         }
-        (tenant.to_owned(), shards)
+        (hash_tenant(tenant), shards)
     };
     tenants.iter().map(pack_tenant).collect()
 }
@@ -165,11 +170,22 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_layout_does_not_hold_the_name_of_a_listed_tenant() {
+        const NAME: &str = "jane.doe@example.com";
+        let ids = Vec::from_iter((0..100).map(|row| encode_id(NAME, &row.to_string())));
+        let placement = TenantShards::train("org", ids.iter().map(String::as_str), 2);
+        assert_eq!(placement.list_shards(NAME, 2).len(), 2);
+        let bytes = postcard::to_stdvec(&placement).unwrap();
+        assert!(!String::from_utf8_lossy(&bytes).contains(NAME));
+    }
+
     /// If it fails, stored shards no longer hold the rows that the log nodes assign to them.
     #[test]
     fn the_encoding_and_the_assignment_are_fixed() {
-        let placement: crate::Placement =
-            postcard::from_bytes(b"\x04\x03org\x01\x01a\x02\x05\x02").unwrap();
+        let key = postcard::to_stdvec(&hash_id("a", u32::MAX)).unwrap();
+        let bytes = [b"\x04\x03org\x01", &key[..], b"\x02\x05\x02"].concat();
+        let placement: crate::Placement = postcard::from_bytes(&bytes).unwrap();
         let ids = ["a\0x", "a\0y", "a\0z", "a\0w", "b\0x", "b\0y", "c\0x"];
         let shards = ids.map(|id| placement.assign_row(7, id, || [0.0]).get_home());
         assert_eq!(shards, [5, 2, 2, 5, 0, 0, 0]);
