@@ -79,7 +79,11 @@ impl KeyQuota {
         let write_count = match request {
             request::Body::BatchSearch(batch) => return self.admit_reads(batch.searches.len()),
             request::Body::Write(write) => {
-                write.upserts.len() + write.updates.len() + write.deletes.len()
+                let conditional_count = write
+                    .delete_if
+                    .as_ref()
+                    .map_or(0, |delete| delete.ids.len());
+                write.upserts.len() + write.updates.len() + write.deletes.len() + conditional_count
             }
             _ if request.is_read() => return self.admit_reads(1),
             _ => match request.get_write_options_mut() {
@@ -177,6 +181,20 @@ mod tests {
                 "{admitted_count}"
             );
         }
+    }
+
+    #[test]
+    fn each_id_of_a_conditional_delete_counts_as_a_write() {
+        let delete_if = tidegate_proto::ConditionalDelete {
+            ids: vec![String::new(); 100_000],
+            ..Default::default()
+        };
+        let request = &mut request::Body::Write(tidegate_proto::WriteRequest {
+            delete_if: Some(delete_if),
+            ..Default::default()
+        });
+        let quota = create_quota(10);
+        assert!(quota.admit_request(request).is_ok() && quota.admit_request(request).is_err());
     }
 
     #[test]
