@@ -130,3 +130,18 @@ If the standard error exceeds a tenth of the hits' distance, the rounds are repe
 | Before | 0.984; 21 | 0.722; 72 | 0.981; 34 | 0.929; 36 | 0.705; 263 |
 | The raised bound, and a repetition above 0.25 | 0.984; 21 | 0.989; 110 | 0.986; 35 | 0.943; 37 | 0.998; 397 |
 | **Exact distances alone above 0.1** | 0.984; 21 | 0.991; 111 | 0.992; 40 | 0.975; 62 | 0.999; 397 |
+
+## On an idle machine
+
+The commit by itself (0cd92542 against 1575ad71) alternated three times on one 8-core replica, with 2M text rows in memory.
+
+| | Before | After |
+|---|---|---|
+| Cores at 6,000 searches/s, 25 s after the load | 2.39; 2.18; 2.33 | 2.53; 2.30; 1.97 |
+| Then at 12,500 searches/s and 30,000 writes/s: cores | 7.29; 7.46; 7.33 | 7.73; 7.39; **6.35** |
+| Their search p99, ms | 236; 627; 350 | 360; 219; **23** |
+| Their recall | 0.986; 0.987; 0.988 | 0.989; 0.993; 0.981 |
+| Index bytes a row | 289; 295; 290 | 254; 273; 272 |
+
+Only the run with a recall of 0.981 gained. In one of two runs of `recall_matrix`, the first fit, of 256 samples, found a lower bound of 1.9% for the final misses of one origin, against a limit of 1.8%. That doubled the strictness for good,
+and a search then scanned 62,000 to 69,000 entries instead of 36,000 to 38,000. We take that to be the cause here too. Below 512 samples, that test now needs two standard errors instead of one.

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use tidegate_core::Metric;
 
 use super::PROMISED_RECALL;
-use super::model::{Objective, Predictor, StoppingModel};
+use super::model::{Objective, Predictor, StoppingModel, TRUSTED_SAMPLE_COUNT};
 use super::queries::{Origin, SearchKind};
 use super::regression::Regression;
 use super::trace::{Sample, Trace};
@@ -50,9 +50,9 @@ impl Mean {
         self.sum / self.count.max(1.0)
     }
 
-    /// Returns the mean less one standard error. A single miss gives zero.
-    fn compute_lower_bound(self) -> f32 {
-        (self.sum - self.sum_of_squares.sqrt()) / self.count.max(1.0)
+    /// Returns the mean less `error_count` standard errors. With one, a single miss gives zero.
+    fn compute_lower_bound(self, error_count: f32) -> f32 {
+        (self.sum - error_count * self.sum_of_squares.sqrt()) / self.count.max(1.0)
     }
 }
 
@@ -111,12 +111,19 @@ pub(crate) fn requires_more_strictness(model: &StoppingModel, samples: &[Sample]
             .or_default()
             .add_value(missed_share);
     }
+    // The strictness stays raised, so two unlucky samples must not decide it. Searches trust a model of
+    // few samples less anyway.
+    let error_count = if (samples.len() as f32) < TRUSTED_SAMPLE_COUNT {
+        2.0
+    } else {
+        1.0
+    };
     let is_failing = |&share: &f32| f64::from(1.0 - share) < PROMISED_RECALL;
     !model.requires_exact_scan()
         && (model.missed_shares.iter().any(is_failing)
             || origins
                 .values()
-                .any(|mean| mean.compute_lower_bound() > MAX_FINAL_MISSED_SHARE))
+                .any(|mean| mean.compute_lower_bound(error_count) > MAX_FINAL_MISSED_SHARE))
 }
 
 /// Lowers the limit of `objective` until each kind and each origin of `traces` misses at most
@@ -154,7 +161,7 @@ fn lower_limit(
             .all(|mean| mean.get_value() <= max_missed_share)
             && origins
                 .values()
-                .all(|mean| mean.compute_lower_bound() <= max_missed_share);
+                .all(|mean| mean.compute_lower_bound(1.0) <= max_missed_share);
         if is_passing || step == MAX_STEP_COUNT {
             return;
         }

@@ -23,7 +23,7 @@ pub(super) const MAX_STRICTNESS: f32 = 64.0;
 pub(super) const MAX_SIZE_RATIO: usize = 3;
 /// Under a model of fewer samples, searches trust their estimates less. Similar queries share their
 /// hits, so one row with a large error can lower the recall of all of them before a sample shows it.
-const TRUSTED_SAMPLE_COUNT: f32 = 512.0;
+pub(super) const TRUSTED_SAMPLE_COUNT: f32 = 512.0;
 /// The mean work of a search for 10 hits among typical embeddings.
 const TYPICAL_WORK: f32 = 3.0;
 /// The effort that plans assume for a reference search.
