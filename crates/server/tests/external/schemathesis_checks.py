@@ -28,7 +28,7 @@ STATE_DEPENDENT_REFUSAL = re.compile(
             r"^INVALID_ARGUMENT: cursor\b",
             r"group_size \d+ needs group_by|k times group_size must be",
             r"role .admin. takes no collections and no scope",
-            r"scope must map at least one attribute name",
+            r"scope must map at least one attribute name|scope size in bytes must be",
             r"has no tenant_attribute|tenant is missing|must have a string as tenant_attribute",
             r"tenant must not (be a date-time|contain the character U\+0000)",
         ]
@@ -40,7 +40,7 @@ UUID7 = re.compile(r"[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[0-9a-f]{4}-[0-9a-f]{1
 
 @schemathesis.hook
 def before_call(context, case, kwargs):
-    """Gives a write a new `request_id`, unless it has a malformed one.
+    """Gives a write or another change a new `request_id`, unless it has a malformed one.
 
     A generated id has expired, and one from an earlier case would get that case's result.
     """
@@ -48,6 +48,10 @@ def before_call(context, case, kwargs):
         request_id = create_request_id()
         if UUID7.fullmatch(str(case.body.get("request_id", request_id))):
             case.body = {**case.body, "request_id": request_id}
+        return
+    for fields in (case.query, case.body):
+        if isinstance(fields, dict) and UUID7.fullmatch(str(fields.get("request_id"))):
+            fields["request_id"] = create_request_id()
 
 
 @schemathesis.check
