@@ -69,9 +69,13 @@ pub(crate) struct EngineContext {
     pub pending_rebuilds: PendingRebuilds,
     /// Rows inserted into vector indexes since the start.
     pub inserted_row_count: AtomicU64,
+    /// Rows removed from them.
+    pub removed_row_count: AtomicU64,
     /// The collections whose attribute index or text index may need compaction.
     pub due_compactions: Mutex<FxHashSet<CollectionId>>,
     pub indexer_signal: Signal,
+    /// Held for as long as the indexer runs.
+    pub indexer_lock: Mutex<()>,
     pub compactor_signal: Signal,
     pub calibrator_signal: Signal,
     pub checkpointer_signal: Signal,
@@ -95,8 +99,10 @@ impl EngineContext {
             directory,
             checkpoint_timestamps: Mutex::new(checkpoint_timestamps),
             inserted_row_count: AtomicU64::new(0),
+            removed_row_count: AtomicU64::new(0),
             due_compactions: Mutex::default(),
             indexer_signal: Signal::default(),
+            indexer_lock: Mutex::default(),
             compactor_signal: Signal::default(),
             calibrator_signal: Signal::default(),
             checkpointer_signal: Signal::default(),

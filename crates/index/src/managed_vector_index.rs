@@ -225,6 +225,7 @@ impl DerivedIndex for ManagedVectorIndex {
         }
         self.change_count
             .fetch_add(slots.len() as u64, Ordering::Relaxed);
+        (self.context.removed_row_count).fetch_add(slots.len() as u64, Ordering::Relaxed);
     }
 
     fn maintain(&self, table: TableView<'_>, indexed_slots: &SlotSet, pool: &ThreadPool) -> bool {

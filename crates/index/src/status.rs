@@ -21,6 +21,8 @@ pub struct EngineStatus {
     pub backlog_rows: u64,
     /// The rows inserted into vector indexes since the start. Rows loaded from a file do not count.
     pub inserted_rows: u64,
+    /// The expired rows removed from vector indexes since the start.
+    pub removed_rows: u64,
     /// Present while an index is catching up.
     pub catch_up: Option<CatchUpProgress>,
 }
@@ -111,6 +113,7 @@ pub(crate) fn get_status(engine: &EngineState) -> EngineStatus {
         is_ready,
         indexes,
         backlog_rows,
+        removed_rows: engine.context.removed_row_count.load(Ordering::Relaxed),
         inserted_rows: engine.context.inserted_row_count.load(Ordering::Relaxed),
         catch_up: (!is_ready).then(|| engine.catch_up.get_progress(backlog_rows)),
     }

@@ -124,6 +124,8 @@ pub(crate) fn run_checkpointer(engine: &EngineState) {
     loop {
         engine.context.checkpointer_signal.wait_for(POLL_INTERVAL);
         let is_final = engine.context.is_stopping();
+        // The image would lack the rows that the indexer's last step moves during the save.
+        let _guard = is_final.then(|| engine.context.indexer_lock.lock());
         let pipeline = engine.pipeline.load_full();
         let collections = pipeline.feed.collections.load_full();
         let reason = if is_final {

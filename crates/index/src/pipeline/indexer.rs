@@ -28,6 +28,7 @@ const MIN_REMOVAL_DURATION: Duration = Duration::from_millis(20);
 /// Runs until the engine stops.
 pub(crate) fn run_indexer(engine: &EngineState, pools: &IndexPools) {
     let context = &engine.context;
+    let _guard = context.indexer_lock.lock();
     let (mut reclaimer, mut agenda) = (Reclaimer::new(context), Agenda::default());
     while !context.is_stopping() {
         let pipeline = engine.pipeline.load_full();

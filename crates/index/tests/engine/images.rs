@@ -69,8 +69,15 @@ fn saves_append_the_changes_and_a_start_indexes_no_row() {
         let mut fixture = Fixture::open(directory);
         check_rows(&fixture, &model);
         assert_eq!(fixture.engine.get_status().inserted_rows, 0);
+        let old_row_count = model.len() as u64;
         change_rows(&mut fixture, &mut model, 100, rng);
         check_rows(&fixture, &model);
+        // Until then, a row with an unchanged vector shares the entries of its expired version.
+        wait_until("the expired rows are removed", || {
+            let status = fixture.engine.get_status();
+            let row_count = old_row_count + status.inserted_rows - status.removed_rows;
+            (row_count == model.len() as u64).then_some(())
+        });
         directory = fixture.close();
         let files = read_images(&directory);
         assert!(old_files.keys().all(|path| files.contains_key(path)));
