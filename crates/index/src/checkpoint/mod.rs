@@ -169,6 +169,12 @@ impl ImageFiles {
         *count += slots.len() as u64;
     }
 
+    /// Makes the shutdown save the index, because a removal can have moved entries to another row.
+    pub fn record_removal(&self) {
+        let count = &mut self.unsaved_rows.lock().1;
+        *count = (*count).max(1);
+    }
+
     /// Fills the empty `index` with the saved rows that are visible in `table` and were committed
     /// through `start_timestamp`, and returns their slots.
     pub fn load(

@@ -180,6 +180,8 @@ impl Writer<'_> {
         drop(sets);
         state.memberships.insert(moved_slot, (set, index));
         if index == 0 {
+            // An image may have it as a copy of the removed row, whose entries a load drops.
+            self.state.image.record_move(moved_slot);
             for location in self.take_locations(0, slot) {
                 self.state.layers[0].replace_location(moved_slot, Location::NONE, location);
             }

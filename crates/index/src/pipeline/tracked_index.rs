@@ -394,6 +394,7 @@ impl<I: DerivedIndex + ?Sized> TrackedIndex<I> {
                 self.is_parallel(slots.len(), progress, thread_pool)
                     .then_some(thread_pool),
             );
+            self.image.record_removal();
             progress.removable_slots.truncate(start);
             progress.is_maintenance_due = true;
         }
