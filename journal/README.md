@@ -39,6 +39,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [Index images](decisions/indexes/index-images.md) (superseded)
 - [The index pipeline: tail, watermarks and catch-up](decisions/indexes/index-pipeline.md) (superseded)
 - [What a replica share still costs in the index](decisions/indexes/index-share.md) (superseded)
+- [Why a streamed tree scans more than a built one](decisions/indexes/long-lists.md)
 - [A margin for filters, a large k and models of few samples](decisions/indexes/margin-for-few-samples.md)
 - [Nested paths in filters](decisions/indexes/nested-paths.md)
 - [Outliers have an index of their own, and the graph is removed](decisions/indexes/outliers.md)

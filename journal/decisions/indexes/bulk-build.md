@@ -59,7 +59,7 @@ Of the first row's 50 µs, placing new rows took 12, draining 20, projecting 4, 
 | 1.0 rows retrained for each row | 1.11 | 1.05 | 1.05 |
 | 1.25 to 1.35, with a small penalty on long lists | 1.09 | 1.03 | 1.03 |
 
-We use 1.25. A rebuild removes the extra entries.
+We use 1.25. A rebuild removes the extra entries; [long-lists.md](long-lists.md) has their causes.
 
 ## In the server
 

@@ -40,9 +40,12 @@ const MIN_GROWTH_SHARE: f32 = 0.85;
 /// between small clusters had a recall under 0.5, against 0.1% after regional training.
 const MIN_BAND_SHARE: f32 = 0.9;
 
-const GLOBAL_ITERATION_COUNT: usize = 2;
+const GLOBAL_ITERATION_COUNT: usize = 4;
 /// The clusters of adjacent old lists that local iterations improve together.
 const MAX_SEEDED_CLUSTER_COUNT: usize = MAX_PANEL_LENGTH / 2;
+/// A cluster is split if local iterations leave it above this multiple of the intended size. Among diffuse
+/// rows, a seed of one row is rarely nearer than the mean of an old list, and often gains no members.
+const MAX_CLUSTER_SIZE_RATIO: f32 = 2.2;
 
 /// The live lists of a group.
 #[derive(Clone, Default)]
@@ -205,8 +208,13 @@ impl Writer<'_> {
 
         let cluster_size = LIST_SIZE_FRACTION * self.get_target_size(0) as f32 / 2.0;
         let parts = divide_seeds(seeds, cluster_size).into_par_iter();
+        let max_cluster_size = (MAX_CLUSTER_SIZE_RATIO * cluster_size) as usize;
         let clusters = (parts.with_max_len(1))
-            .flat_map_iter(|seeds| kmeans.iterate_locally(add_seeds(seeds, cluster_size)));
+            .flat_map_iter(|seeds| kmeans.iterate_locally(add_seeds(seeds, cluster_size)))
+            .flat_map_iter(|members| match members.len() > max_cluster_size {
+                true => kmeans.split_rows(&members, cluster_size),
+                false => vec![members],
+            });
         let mut clusters: Vec<_> = clusters.collect();
         if !clusters.is_empty() {
             clusters = kmeans.iterate_globally(clusters, GLOBAL_ITERATION_COUNT);

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rand::prelude::*;
 use rayon::ThreadPool;
 use tidegate_core::Metric;
+use tidegate_dataset::TextLikeGenerator;
 use tidegate_store::Slot;
 
 use super::MIN_ROW_COUNT;
@@ -225,4 +226,21 @@ fn a_stream_with_removals_and_new_topics_is_trained_by_areas_without_a_peak_of_m
         assert!(get_projected_dimension(&fixture.index).is_some());
         fixture.assert_recall(&queries);
     }
+}
+
+#[test]
+fn a_stream_of_text_like_rows_leaves_few_entries_in_long_lists() {
+    const DIMENSION: usize = 256;
+    const STREAM_LENGTH: usize = 120_000;
+    const MIN_LONG_LIST_SIZE: usize = 256;
+    let rows = TextLikeGenerator::new(DIMENSION, 1).generate_rows(0, STREAM_LENGTH);
+    let rows = rows.values.chunks(DIMENSION).map(<[f32]>::to_vec).collect();
+    let mut fixture = Fixture::<PartitionIndex>::new(Metric::Cosine, rows);
+    let slots = list_slots(0..STREAM_LENGTH as u32);
+    insert_stream(&mut fixture, &slots, &create_pool());
+    let layer = &fixture.index.generation.lock().state.layers[0];
+    let sizes = layer.lists.iter().map(|list| list.get_size());
+    let long_entry_count: usize = sizes.filter(|&size| size >= MIN_LONG_LIST_SIZE).sum();
+    let share = long_entry_count as f32 / layer.entry_count as f32;
+    assert!(share < 0.05, "long lists have {share} of the entries");
 }
