@@ -243,6 +243,7 @@ Current figures are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [An export or backup failed on a link of under 1 MiB in 60 s](bugs/slow-link-fails-export.md)
 - [A new collection blocks the requests of an index node whose disk stalls](bugs/stalled-disk-blocks-index-node.md)
 - [Some searches within tight groups of rows have a low recall](bugs/tight-groups-have-low-recall.md)
+- [Two groups can continue after a recovery that accepts data loss](bugs/two-groups-continue-after-recovery.md)
 - [A returning member is stopped for a write that was never acknowledged](bugs/unacknowledged-write-stops-returning-member.md)
 
 ## Fixed bugs

@@ -16,3 +16,5 @@ Each is one run on an overloaded machine, before the index kept its entries in a
 and the index never returns them. Ending such a step early, or delaying an area while freed blocks wait, would test that.
 
 No test shows it, because it needs a slow disk.
+
+A sweep now [frees the blocks that long searches have pinned](../decisions/indexes/projected-codes.md). That load has not been repeated with it.

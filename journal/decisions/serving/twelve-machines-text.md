@@ -28,3 +28,32 @@ The load took 108 s. Each column is one run with 30,000 writes/s, and none broke
 - Replicas that had been down for 20 s were ready after 15, 48, 50 and 125 s.
 
 On one saturated replica, time slices of 0.3 ms for the log's and the I/O threads lowered their waits for a core by a fifth, and the write median by about 1 ms, in three alternations. That was not built.
+
+## The second run
+
+Commit c43fad91 adds the learned subspace, the shorter batching delays, the paced checkpoints and the leader's share of the searches. It ran on other VMs, which were about 15% slower in the CPU test.
+Their hosts took 4 to 8 of the servers' 96 cores, up to 2.5 of one machine, although the two worst machines were spares. The load took 135 s. Each column is one run with 30,000 writes/s, and none broke a promise.
+
+| | Text, after the load | Text, after `rebuild` | Text, a zone down for 30 s | Reference | Reference, 0.4.0 |
+|---|--:|--:|--:|--:|--:|
+| Offered searches/s; seconds | 70,000; 40 | 70,000; 40 | 30,000; 70 | 150,000; 100 | 150,000; 60 |
+| Answered; on time, thousands/s | 55.3; 48.0 | 66.6; 58.7 | 30.0; 29.3 | 150; 149.8 | 150; 149.6 |
+| Failed requests | 14.7% | 4.2% | 2.2%, nearly all writes | 0.02% | 0 |
+| Windows that passed | 0 of 4 | 0 of 4 | 0 of 7 | 9 of 10 | 1 of 6 |
+| Search p50; p99, ms (limit: 2) | 24; 128 | 23; 127 | 8.7; 78 | 6.9; 35 | 7.1; 35 |
+| Write p50; p99, ms (limit: 5) | 54; 135 | 54; 158 | 42; 293 | 13.6; 230 | 34; 94 |
+| Recall@10 | 0.990 | 0.981 | 0.981 | 0.971 | 0.970 |
+| *Of the 96 cores:* in the servers | 65.0 | 56.8 | 40.1 | 42.1 | 40.3 |
+| Of those, `read` and `io` | 40.9 | 34.4 | | 32.7 | 32.5 |
+| The indexer and its pools | 9.0 | 7.9 | | 3.9 | 3.3 |
+| The log, apply and checkpoints | 10.9 | 11.0 | | 4.4 | 3.3 |
+| Network and other kernel work | 12.1 | 11.8 | 8.9 | 10.7 | 10.0 |
+| Stolen | 4.6 | 7.6 | 4.2 | 5.7 | 7.6 |
+| Idle | 13.5 | 19.1 | 41.6 | 34.9 | 35.7 |
+| Limit of the servers' cores at the full load | 14 | 14 | | 8.4 | 8.4 |
+
+- **The machines computed.** A search cost 660 µs after the load and 450 after a rebuild, against a limit of 60. The recall of 0.990 suggests that calibration had [doubled the strictness](../indexes/projected-codes.md#on-an-idle-machine),
+  so not all of that difference is the tree's. Writes take about 22 cores, which leaves 130 µs a search for a target of 42.
+- **The slowest requests** were shed and retried, or waited for a core: beside saturated workers, the log's threads waited twice as long as they ran, and a write took 54 ms.
+- **A zone down still makes writes late.** The run was already late before the fault, when load machines sent up to 249 ms late, so it does not show what the paced checkpoints gain.
+- **The reference workload costs 4% more than 0.4.0 on the same machines,** which took 25.8 cores on others. The shorter batching interval explains 1.1 of the 1.8 cores. In the late window, a leader that had lost 1.8 cores handed over.
