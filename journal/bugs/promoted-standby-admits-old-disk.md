@@ -25,3 +25,6 @@ With an even number, its confirmations are ignored until the final entry.
 **Tests.** `an_installation_revokes_all_confirmations` in `crates/log/src/transfer/base.rs`; `a_promotion_or_a_lower_quorum_size_revokes_all_confirmations` and
 `the_first_entry_of_an_epoch_revokes_all_confirmations` in `wal/tests.rs`; `confirmations_from_before_a_promotion_or_a_lower_quorum_size_do_not_count` in `rejoin/confirmation.rs`.
 The cluster tests cannot reproduce the whole sequence, because their partitions let greetings through. No model checks confirmations across membership changes.
+
+The first version also ignored the confirmations of emptied replicas that had been admitted but had no log yet. Their only source could then not restart, which `damaged_record_blocks_refill.py` showed in 14 of 14 runs.
+Those confirmations count again, because they were made after the admission. They can still be stale if such a replica is cut off through both a move of another member and a reduction of the quorum size.

@@ -147,9 +147,14 @@ fn filter_confirmations(
         |node: &NodeDescription| node.report.last_log.map(|last| get_epoch(last.term));
     let voter_sets = node.membership.membership().get_joint_config();
     let mut report = report.clone();
-    if get_log_epoch(node) < get_log_epoch(newest)
-        || !can_count_confirmations(node.member.replica, voter_sets, &newest.report.voters)
-    {
+    // An emptied replica revoked its confirmations when it was admitted. It has no log to compare, and it
+    // may need the restarted replica as its source.
+    let is_refilling = report.is_admitted
+        && node.report.last_log.is_none()
+        && Some(get_epoch(node.report.term)) >= get_log_epoch(newest);
+    let lacks_revocation = get_log_epoch(node) < get_log_epoch(newest)
+        || !can_count_confirmations(node.member.replica, voter_sets, &newest.report.voters);
+    if lacks_revocation && !is_refilling {
         report.confirmations.clear();
     }
     report

@@ -145,3 +145,4 @@ The commit by itself (0cd92542 against 1575ad71) alternated three times on one 8
 
 Only the run with a recall of 0.981 gained. In one of two runs of `recall_matrix`, the first fit, of 256 samples, found a lower bound of 1.9% for the final misses of one origin, against a limit of 1.8%. That doubled the strictness for good,
 and a search then scanned 62,000 to 69,000 entries instead of 36,000 to 38,000. We take that to be the cause here too. Below 512 samples, that test now needs two standard errors instead of one.
+With that and the [split of long lists](long-lists.md), the same seed scanned 29,000 entries at a recall of 0.98 in one run, and no cell on MPNet was below 0.966.

@@ -16,7 +16,8 @@
 //! - at the first entry of an epoch, because the recovery may have waived it;
 //! - at a membership entry that completes its promotion or lowers the quorum size.
 //!
-//! The confirmations of a replica whose log lacks such an entry do not count.
+//! The confirmations of a replica whose log lacks such an entry do not count, unless it has been admitted
+//! with an empty log and knows the newest epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
